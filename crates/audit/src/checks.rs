@@ -317,7 +317,8 @@ fn thinly_held(record: &Record, ledger: &Ledger, engine: &Engine) -> Vec<ThinlyH
     let mut holders = vec![BTreeSet::new(); record.sheets.len() + record.struck_sheets.len()];
     for (book, seal) in record.books.iter().zip(&record.seals) {
         for index in book {
-            holders[*index as usize].insert(seal.signer);
+            let index = *index as usize % holders.len();
+            holders[index].insert(seal.signer);
         }
     }
     let shard = record.shard();
@@ -339,7 +340,7 @@ fn thinly_held(record: &Record, ledger: &Ledger, engine: &Engine) -> Vec<ThinlyH
 
 fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Result<()> {
     let shard = record.shard();
-    record.verify(ledger, &mut rand::rng())?;
+    let agreed = BTreeSet::from_iter(record.verify(ledger, &mut rand::rng())?);
     // Other seals would be another set of inputs, chosen by whoever made the record.
     ensure!(
         record.seals == ledger.seals(shard),
@@ -350,18 +351,29 @@ fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Res
         ledger.is_struck(shard, sheet.header.party, sheet.header.later_key(), &id)
     };
     ensure!(
-        record.struck_sheets.iter().all(is_struck) && !record.sheets.iter().any(is_struck),
+        !record.sheets.iter().any(is_struck),
         "its struck sheets are not those that the log's revocations keep out"
     );
-    for sheet in record.sheets.iter().chain(&record.struck_sheets) {
+    let inspect = |sheet: &Sheet| {
         ensure!(
             sheet.header.shard == shard,
             "it has a sheet of another shard"
         );
-        sheet
-            .clone()
-            .inspect(ledger)
-            .context("it has a sheet that should have been refused")?;
+        let inspected = sheet.clone().inspect(ledger);
+        inspected.context("it has a sheet that should have been refused")
+    };
+    for sheet in &record.sheets {
+        inspect(sheet)?;
+    }
+    for sheet in &record.struck_sheets {
+        let sheet = inspect(sheet)?;
+        let has_cause = is_struck(&sheet)
+            || agreed.contains(&sheet.id())
+            || bulkhead_protocol::sheet::are_signed(&[sheet], ledger, &mut rand::rng()) == [false];
+        ensure!(
+            has_cause,
+            "its struck sheets are not those that the log's revocations and false signatures keep out"
+        );
     }
 
     let listed = deployment.auctions(shard.window.round);

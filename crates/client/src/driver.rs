@@ -141,12 +141,9 @@ impl DriverHandle {
         Ok(driver.lock_owned().await)
     }
 
-    /// This does not go through the task, so that a flush right after a signing shares that one's sync.
-    pub async fn journal_held_sheets(&self) -> Result<(), Error> {
-        let mut driver = self.borrow().await?;
-        driver.obey(Command::Input(Input::Flush));
-        driver.do_effects();
-        Ok(())
+    /// Whatever has been signed is then on its way to the journal.
+    pub async fn until_step_is_over(&self) -> Result<(), Error> {
+        self.borrow().await.map(drop)
     }
 
     /// The call may turn out to need more first. Heavy signing goes on even if the caller gives up.

@@ -14,14 +14,8 @@ pub type Observer = Arc<dyn Fn(Party, Event) + Send + Sync>;
 /// Something that a client has sent, received or concluded.
 pub enum Event {
     /// A sheet is on the bidder's disk, and goes to every operator. It is newly signed, or was
-    /// taken back from the operators because the disk lacked it. One that must wait for its turn, since
-    /// the operators are overloaded, is told of as that wait begins.
+    /// taken back from the operators because the disk lacked it.
     Sent(Arc<SheetWithValues>),
-    /// The sheet that was just told of as `Sent` waits for its turn. If that never comes, it may be
-    /// settled as late on no operator's word.
-    Held(SheetId),
-    /// A sheet that was held goes to every operator.
-    Released(SheetId),
     /// There is a new link to an operator. What it had to tell while there was none, such as its
     /// receipts for another process of the party, has been missed.
     Connected,

@@ -189,8 +189,6 @@ impl<W: Write> Page<'_, W> {
     fn event(&mut self, party: Party, event: Event) -> Result<()> {
         let (kind, fields) = match event {
             Event::Sent(sheet) => return self.sent(party, &sheet),
-            Event::Held(sheet) => ("held", json!({"sheet": short(&sheet)})),
-            Event::Released(sheet) => ("released", json!({"sheet": short(&sheet)})),
             Event::Connected => return Ok(()),
             Event::Resent { operator, sheets } => (
                 "resent",

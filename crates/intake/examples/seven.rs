@@ -6,7 +6,7 @@
 //! The default is the load of `benchmarks/overload.py --rate 7000`. Each operator gets a beat's
 //! sheets in an order of its own, and a tenth of them a beat late.
 
-use bulkhead_intake::{Effect, Intake, IntakeContext, IntakeMessage, Start};
+use bulkhead_intake::{Arrival, Effect, Intake, IntakeContext, IntakeMessage, Start};
 use bulkhead_primitives::{Instant, OperatorId, Shard, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::Reply,
@@ -14,7 +14,7 @@ use bulkhead_protocol::{
     ledger::{Entry, Ledger},
     limits::{Capacity, Quota},
     motion::{Bidder, Change, Program, Schedule},
-    sheet::{InspectedSheet, Sheet},
+    sheet::{CheckedSheet, Sheet},
 };
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -125,10 +125,10 @@ impl Cluster {
     fn beat(&mut self, operator: usize, number: u32, frames: &[Bytes]) {
         let Self { ledger, meter, .. } = self;
         let intake = &mut self.intakes[operator];
-        let sheets = meter.time("decode and inspect sheets", || {
+        let sheets: Vec<_> = meter.time("decode and inspect sheets", || {
             frames.iter().map(|it| inspect(it, ledger)).collect()
         });
-        let messages = meter.time("decode messages", || {
+        let messages: Vec<_> = meter.time("decode messages", || {
             let decode = |(from, note): (OperatorId, Bytes)| {
                 let message = codec::decode_within::<IntakeMessage>(&note, LIST_BYTES_MAX);
                 (from, message.expect("a peer's message"))
@@ -139,8 +139,14 @@ impl Cluster {
             let elapsed = BEAT * number;
             let clock = Time::default() + elapsed;
             intake.set_time(Instant::default() + elapsed, clock, ledger);
-            intake.take_beat(sheets, messages, ledger, &mut self.random);
+            let read_at = Instant::default() + elapsed;
+            let arrivals = sheets.into_iter().map(|sheet| Arrival { sheet, read_at });
+            intake.offer(arrivals.collect(), ledger, &mut self.random);
+            for (from, message) in messages {
+                intake.receive(from, message, ledger, &mut self.random);
+            }
         });
+        meter.time("verify", || intake.verify(usize::MAX, ledger, &mut self.random));
         if number.is_multiple_of(2) {
             meter.time("tick", || intake.tick(ledger));
         }
@@ -207,7 +213,7 @@ impl Cluster {
     }
 }
 
-fn inspect(frame: &[u8], ledger: &Ledger) -> InspectedSheet {
+fn inspect(frame: &[u8], ledger: &Ledger) -> CheckedSheet {
     let sheet: Sheet = codec::decode_within(frame, LIST_BYTES_MAX).expect("a sheet");
     sheet.inspect(ledger).expect("a good sheet")
 }
@@ -222,7 +228,6 @@ fn main() {
     let parties = argument(3, 640);
     let mut cluster = Cluster::new(ledger(parties));
     let mut random = StdRng::seed_from_u64(1);
-    let mut floor = Meter::default();
     let mut delayed: [Vec<Bytes>; OPERATORS] = Default::default();
     for number in 0..beats {
         let mut frames = Vec::new();
@@ -231,9 +236,6 @@ fn main() {
             let header = fixtures::header(shard(), party, version.into());
             frames.push(codec::encode(&fixtures::sheet(&cluster.ledger, header)));
         }
-        let sheets = frames.iter().map(|it| inspect(it, &cluster.ledger));
-        let sheets = sheets.collect();
-        floor.time("verify", || InspectedSheet::verify_all(sheets, &mut random));
         for (operator, delayed) in delayed.iter_mut().enumerate() {
             let mut arrived = mem::take(delayed);
             for frame in &frames {
@@ -253,7 +255,6 @@ fn main() {
     let Meter { mut times, counts } = mem::take(&mut cluster.meter);
     assert_eq!(counts["receipted"], total);
     times.insert("total", times.values().sum());
-    times.insert("verify sheets alone", floor.times["verify"] * 7);
     for (step, time) in times {
         println!("{:9.3} µs {step}", time.as_secs_f64() * 1e6 / total as f64);
     }

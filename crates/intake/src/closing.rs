@@ -68,6 +68,7 @@ impl Intake {
         if outages.decide(situation) == Phase::Closed {
             self.sealing.closed = true;
         }
+        self.note_stop();
     }
 
     pub(crate) fn tick_outages(&mut self, ledger: &Ledger) {
@@ -114,7 +115,7 @@ impl Intake {
             ledger,
             is_recovering: self.recovery.is_some(),
             is_closed: self.sealing.closed,
-            peers_closed: self.sealing.peers_heard(),
+            peers_closed: self.sealing.peers_closed(ledger.roster().committee()),
             moves: self.sealing.moves,
             appeal_open_since: self.appeals.open_since(),
         };

@@ -1,8 +1,7 @@
 //! One group commit: records for the journal, and what must wait until they are synced.
 
 use crate::{Effect, messages::Record};
-use bulkhead_primitives::{Party, codec};
-use bulkhead_protocol::sheet::SheetId;
+use bulkhead_primitives::codec;
 use bytes::Bytes;
 use std::mem;
 
@@ -19,7 +18,8 @@ pub struct Commit {
     /// Some record must not wait for others.
     is_urgent: bool,
     pub(crate) book_sheets: usize,
-    pub(crate) receipts: Vec<(Party, SheetId)>,
+    /// By index in the store.
+    pub(crate) receipts: Vec<u32>,
     pub(crate) effects: Vec<Effect>,
 }
 

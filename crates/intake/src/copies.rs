@@ -1,6 +1,6 @@
 //! Following the other operators' books.
 //!
-//! A book travels as a list of ids. Bidders send every sheet to everyone, so a sheet itself is
+//! A book travels as a list of stamps. Bidders send every sheet to everyone, so a sheet itself is
 //! fetched only if it or its sightings are still missing a tick later, or at the close.
 //!
 //! A copy comes from its author, who may tell each of us a different story. So when a seal enters
@@ -23,7 +23,7 @@ use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
     ledger::{Ledger, WindowState},
     seal::BookPrefix,
-    sheet::{CheckedSheet, InspectedSheet, Sheet, SheetId},
+    sheet::{CheckedSheet, Sheet, Stamp, are_signed},
     sighting::{self, SHEET_SIGHTING_BYTES_MAX, SightedSheet},
 };
 use rand_core::CryptoRng;
@@ -56,10 +56,10 @@ pub(crate) struct Copies {
 /// A sheet is in every book. If our line is slow enough to delay the bidders' copies, six more of each
 /// would keep it so. Before the close, the first author therefore gets one chance to answer alone.
 #[derive(Default)]
-struct FirstAsked(HashMap<SheetId, (OperatorId, u64)>);
+struct FirstAsked(HashMap<Stamp, (OperatorId, u64)>);
 
 impl FirstAsked {
-    fn note(&mut self, ids: &[SheetId], author: OperatorId, ticks: u64) {
+    fn note(&mut self, ids: &[Stamp], author: OperatorId, ticks: u64) {
         if self.0.len() > LEAD_IDS_MAX {
             self.0.clear();
         }
@@ -68,7 +68,7 @@ impl FirstAsked {
         }
     }
 
-    fn is_awaited_from_another(&self, id: &SheetId, author: OperatorId, ticks: u64) -> bool {
+    fn is_awaited_from_another(&self, id: &Stamp, author: OperatorId, ticks: u64) -> bool {
         let first = self.0.get(id);
         first.is_some_and(|(asked, tick)| *asked != author && ticks < tick + RETRY_TICKS)
     }
@@ -76,7 +76,7 @@ impl FirstAsked {
 
 #[derive(Default)]
 pub(crate) struct Copy {
-    pub ids: Vec<SheetId>,
+    pub ids: Vec<Stamp>,
     /// The sheets at the start of `ids` that we hold.
     pub indexes: Vec<u32>,
     /// What a seal in the log names, if `ids` is exactly that list.
@@ -101,14 +101,14 @@ pub(crate) struct Copy {
 
 struct Search {
     target: BookPrefix,
-    lists: BTreeMap<OperatorId, (Vec<SheetId>, Retry)>,
+    lists: BTreeMap<OperatorId, (Vec<Stamp>, Retry)>,
 }
 
 #[derive(Default)]
 struct Peer {
     /// With each, whether it is under a seal in the log. Those we must have, so they count against
     /// nobody.
-    asked_for: HashMap<SheetId, bool>,
+    asked_for: HashMap<Stamp, bool>,
     fetched: Usage,
     /// No honest peer passes on a bad signature, and each costs us more to check than it cost to
     /// make.
@@ -151,7 +151,7 @@ impl Retry {
 }
 
 /// Adds what a page has beyond the end of a list, up to a limit. Returns whether that was anything.
-fn extend(list: &mut Vec<SheetId>, start: u32, page: &[SheetId], limit: usize) -> bool {
+fn extend(list: &mut Vec<Stamp>, start: u32, page: &[Stamp], limit: usize) -> bool {
     // A page that starts beyond the end would leave a gap.
     let Some(known) = list.len().checked_sub(start as usize) else {
         return false;
@@ -165,7 +165,7 @@ fn extend(list: &mut Vec<SheetId>, start: u32, page: &[SheetId], limit: usize) -
     !new.is_empty()
 }
 
-pub(crate) fn starts_with(list: &[SheetId], extent: BookPrefix) -> bool {
+pub(crate) fn starts_with(list: &[Stamp], extent: BookPrefix) -> bool {
     list.get(..extent.sheets as usize)
         .is_some_and(|start| BookPrefix::of(start) == extent)
 }
@@ -267,9 +267,9 @@ impl Copy {
     fn missing(
         &mut self,
         is_urgent: bool,
-        is_wanted: impl Fn(&SheetId) -> bool,
+        is_wanted: impl Fn(&Stamp) -> bool,
         ticks: u64,
-    ) -> Option<Vec<SheetId>> {
+    ) -> Option<Vec<Stamp>> {
         let end = if is_urgent {
             self.ids.len()
         } else {
@@ -334,8 +334,8 @@ impl Copies {
         copy.indexes.truncate(start as usize);
         copy.ids.truncate(start as usize);
         for &index in indexes {
-            let sheet = store.sheets().get(index as usize)?;
-            copy.ids.push(sheet.id());
+            store.sheets().get(index as usize)?;
+            copy.ids.push(store.stamp(index));
             copy.indexes.push(index);
             copy.members.insert(index);
         }
@@ -360,7 +360,7 @@ impl Copies {
         }
     }
 
-    pub fn found(&mut self, book: BookName, ids: Vec<SheetId>, sealed: BookPrefix) {
+    pub fn found(&mut self, book: BookName, ids: Vec<Stamp>, sealed: BookPrefix) {
         self.searches.remove(&book);
         let copy = self.books.entry(book).or_default();
         *copy = Copy {
@@ -394,7 +394,7 @@ impl Copies {
 }
 
 impl Intake {
-    /// Says that many sheets from bidders still wait to be checked. Whatever the peers' books have
+    /// Says that many sheets from bidders still wait to be offered. Whatever the peers' books have
     /// and we lack is most likely among those, so it gets another tick to turn up. Fetching it from
     /// six peers as well would keep us behind for as long as the rush lasts. From the close on this
     /// changes nothing. We also wait longer before we first ask for a sheet's sightings.
@@ -528,7 +528,7 @@ impl Intake {
             return;
         }
         let page = page(book, list, start as usize);
-        let page_bytes = size_of::<SheetId>() * remaining.min(PAGE_IDS);
+        let page_bytes = size_of::<Stamp>() * remaining.min(PAGE_IDS);
         if self.copies.may_serve(to, page_bytes as u64) {
             self.send(to, page);
         }
@@ -539,7 +539,7 @@ impl Intake {
         from: OperatorId,
         book: BookName,
         start: u32,
-        ids: &[SheetId],
+        ids: &[Stamp],
         sheets: u32,
         ledger: &Ledger,
     ) {
@@ -580,10 +580,11 @@ impl Intake {
         }
     }
 
-    pub(crate) fn serve_sheets(&mut self, to: OperatorId, ids: &[SheetId], ledger: &Ledger) {
+    pub(crate) fn serve_sheets(&mut self, to: OperatorId, ids: &[Stamp], ledger: &Ledger) {
         let sightings_bytes =
             ledger.roster().committee().one_honest() as u64 * SHEET_SIGHTING_BYTES_MAX;
         let mut sheets = Vec::new();
+        let mut sheets_by_id = Vec::new();
         let mut bytes = 0;
         let mut evidence = EvidenceReader::default();
         for index in ids
@@ -601,6 +602,7 @@ impl Intake {
             }
             bytes += weight_bytes;
             match self.read_sighted(index, &mut evidence) {
+                Ok(sheet) if self.store.is_named_by_id(index) => sheets_by_id.push(sheet),
                 Ok(sheet) => sheets.push(sheet),
                 Err(error) => {
                     tracing::error!(%error, "cannot read a sheet that a peer has asked for")
@@ -617,6 +619,9 @@ impl Intake {
         if !sheets.is_empty() {
             self.send(to, IntakeMessage::Sheets(sheets));
         }
+        if !sheets_by_id.is_empty() {
+            self.send(to, IntakeMessage::SheetsById(sheets_by_id));
+        }
     }
 
     fn read_sighted(
@@ -630,11 +635,12 @@ impl Intake {
         })
     }
 
-    /// Takes the sheets that we asked this peer for, and checks each as for a receipt.
+    /// Takes the sheets that we asked this peer for, and checks each but for a signature that its stamp covers.
     pub(crate) fn take_sheets(
         &mut self,
         from: OperatorId,
         sheets: Vec<SightedSheet>,
+        stamp_of: fn(&CheckedSheet) -> Stamp,
         ledger: &Ledger,
         random: &mut impl CryptoRng,
     ) {
@@ -643,6 +649,7 @@ impl Intake {
             return;
         }
         let mut wanted = Vec::new();
+        let mut named_by_id = Vec::new();
         let mut evidence = Vec::new();
         for SightedSheet { sheet, sightings } in sheets.into_iter().take(FETCH_SHEETS) {
             if sheet.header.shard != self.seat.shard {
@@ -652,29 +659,29 @@ impl Intake {
                 continue;
             };
             // Otherwise a peer could fill our store with sheets that are in no book.
-            let Some(is_sealed) = peer.asked_for.remove(&sheet.id()) else {
+            let stamp = stamp_of(&sheet);
+            let Some(is_sealed) = peer.asked_for.remove(&stamp) else {
                 continue;
             };
-            if self.store.sighted_index(&sheet.id()).is_none() {
-                evidence.push((sheet.id(), sightings, is_sealed));
+            if self.store.sighted_index(&stamp).is_none() {
+                if stamp == sheet.id() {
+                    named_by_id.push(sheet.clone());
+                }
+                evidence.push((stamp, sightings, is_sealed));
                 wanted.push(sheet);
             }
         }
         let claims = evidence.iter().map(|(id, it, _)| (*id, it.as_slice()));
         // Otherwise cheaters could put in a sheet that was made after the close.
-        if !sighting::are_all_sighted(claims, self.seat.shard, ledger.roster(), random) {
+        let are_sighted = sighting::are_all_sighted(claims, self.seat.shard, ledger.roster(), random);
+        if !are_sighted || are_signed(&named_by_id, ledger, random).contains(&false) {
             peer.has_forged = true;
             return;
         }
         let allowance = Allowance::for_fetches(self.stalled_ticks);
-        let verdicts = InspectedSheet::verify_all(wanted, random);
         let mut taken = BTreeSet::new();
-        for (verdict, (id, sightings, is_sealed)) in verdicts.into_iter().zip(evidence) {
+        for (sheet, (id, sightings, is_sealed)) in wanted.into_iter().zip(evidence) {
             let peer = self.copies.peers.entry(from).or_default();
-            let Ok(sheet) = verdict else {
-                peer.has_forged = true;
-                continue;
-            };
             // A sheet under a seal in the log counts, so no allowance may keep it out.
             if !is_sealed {
                 let summary = Summary::of(&sheet, self.store.shards);
@@ -683,7 +690,7 @@ impl Intake {
                 }
                 peer.fetched.add(&summary);
             }
-            let index = self.keep(sheet);
+            let index = self.keep(sheet, id);
             self.keep_sightings(index, sightings);
             taken.insert(id);
         }
@@ -723,7 +730,7 @@ impl Intake {
                 let start = copy.ids.len() as u32;
                 requests.push((book.author, IntakeMessage::WantPage { book, start }));
             }
-            let is_wanted = |id: &SheetId| {
+            let is_wanted = |id: &Stamp| {
                 self.store.sighted_index(id).is_none()
                     && (is_urgent
                         || !first_asked.is_awaited_from_another(id, book.author, self.ticks))
@@ -733,7 +740,7 @@ impl Intake {
             };
             let take_late = |id| self.late.take(id, &self.sightings.early, ledger);
             late_sheets.extend(ids.iter().filter_map(take_late));
-            let taken: BTreeSet<SheetId> = late_sheets.iter().map(CheckedSheet::id).collect();
+            let taken: BTreeSet<Stamp> = late_sheets.iter().map(|(stamp, _)| *stamp).collect();
             ids.retain(|id| !taken.contains(id));
             if !is_urgent {
                 first_asked.note(&ids, book.author, self.ticks);
@@ -766,8 +773,8 @@ impl Intake {
                 }
             }
         }
-        for sheet in late_sheets {
-            self.keep(sheet);
+        for (stamp, sheet) in late_sheets {
+            self.keep(sheet, stamp);
         }
         self.gather_sightings(ledger);
         for (to, request) in requests {
@@ -776,7 +783,7 @@ impl Intake {
     }
 }
 
-fn page(book: BookName, list: &[SheetId], start: usize) -> IntakeMessage {
+fn page(book: BookName, list: &[Stamp], start: usize) -> IntakeMessage {
     let ids = list[start..].iter().take(PAGE_IDS).copied().collect();
     IntakeMessage::Page {
         book,

@@ -8,7 +8,7 @@
 use crate::hashing::KeyedMap;
 use bulkhead_primitives::{Committee, OperatorId, Roster, Shard};
 use bulkhead_protocol::{
-    sheet::SheetId,
+    sheet::Stamp,
     sighting::{CheckedSighting, GroupSighting, SIGHTING_SHEETS_MAX},
 };
 use std::{
@@ -62,11 +62,13 @@ struct Mentions {
 struct Queue {
     groups: VecDeque<(Weak<PeerSighting>, usize)>,
     sheets: usize,
+    /// Whether one has been pushed out while a sheet of it was awaited.
+    has_overflowed: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct EarlySightings {
-    mentions: KeyedMap<SheetId, Mentions>,
+    mentions: KeyedMap<Stamp, Mentions>,
     queues: [Queue; OPERATORS_MAX],
 }
 
@@ -90,9 +92,14 @@ impl EarlySightings {
         {
             self.queues[signer].sheets -= sheets;
             if let Some(oldest) = oldest.upgrade() {
+                self.queues[signer].has_overflowed = true;
                 self.forget(&oldest);
             }
         }
+    }
+
+    pub fn has_forgotten_any_of(&self, signer: OperatorId) -> bool {
+        self.queues[signer.index()].has_overflowed
     }
 
     fn forget(&mut self, sighting: &PeerSighting) {
@@ -108,14 +115,14 @@ impl EarlySightings {
     }
 
     /// The groups that name the sheet, each with the sheet's index there.
-    pub fn take(&mut self, id: &SheetId) -> impl Iterator<Item = (Arc<PeerSighting>, u32)> + use<> {
+    pub fn take(&mut self, id: &Stamp) -> impl Iterator<Item = (Arc<PeerSighting>, u32)> + use<> {
         let Mentions { groups, positions } = self.mentions.remove(id).unwrap_or_default();
         let mentions = groups.into_iter().zip(positions);
         mentions.filter_map(|(group, position)| Some((group?, position.into())))
     }
 
     /// Whether the sheet would be sighted if we had it.
-    pub fn suffice_for(&self, id: &SheetId, shard: Shard, roster: &Roster) -> bool {
+    pub fn suffice_for(&self, id: &Stamp, shard: Shard, roster: &Roster) -> bool {
         let groups = self.mentions.get(id).into_iter().flat_map(|it| &it.groups);
         let is_true = |it: &&Arc<PeerSighting>| it.checked(shard, roster).is_some();
         let needed = roster.committee().one_honest();

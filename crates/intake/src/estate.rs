@@ -5,7 +5,7 @@
 //! [`Estate`] until every journal has been read, so a takeover that is cut short changes no book.
 
 use crate::{BookName, Intake, Start, copies::starts_with, messages::Record};
-use bulkhead_protocol::{ledger::Ledger, sheet::CheckedSheet};
+use bulkhead_protocol::ledger::Ledger;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 
@@ -44,10 +44,9 @@ impl Intake {
 
     fn read_record(&mut self, estate: &mut Estate, record: Record, ledger: &Ledger) -> Option<()> {
         match record {
-            Record::Sheet(sheet) => {
-                let genesis = ledger.roster().genesis_of(self.seat.shard.window);
-                let sheet = CheckedSheet::from_own_disk(sheet.into_owned(), genesis);
-                estate.sheets.push(self.keep(sheet));
+            Record::Sheet(_) | Record::StampedSheet(_) => {
+                let (sheet, stamp) = record.into_sheet(ledger.roster())?;
+                estate.sheets.push(self.keep(sheet, stamp));
             }
             Record::Sightings { index, sightings } => {
                 self.keep_sightings(*estate.sheets.get(index as usize)?, sightings);
@@ -98,7 +97,7 @@ impl Intake {
             self.sealing.is_closed_by_hand |= estate.is_closed_by_hand;
             for &index in &estate.book {
                 if !self.book.members.contains(index) {
-                    self.book.push(index, self.store.at(index));
+                    self.book.push(index, &self.store);
                 }
             }
             self.inherit_sealed_books(estate, ledger);
@@ -135,7 +134,7 @@ impl Intake {
                     break;
                 }
                 let sealed = list.iter().take(target.sheets as usize);
-                let ids: Vec<_> = sealed.map(|&index| self.store.at(index).id()).collect();
+                let ids: Vec<_> = sealed.map(|&index| self.store.stamp(index)).collect();
                 if starts_with(&ids, target) {
                     self.copies.found(book, ids, target);
                 }

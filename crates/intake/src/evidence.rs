@@ -138,7 +138,7 @@ impl EvidenceReader {
                     Record::Sightings { sightings, .. } => return Ok(sightings),
                     Record::SharedSighting(shared) => {
                         self.hashed_bytes += JOIN_BYTES * shared.sheets.len() as u64;
-                        let shown = shared.sheets.iter().map(|&(at, it)| (at, store.id(it)));
+                        let shown = shared.sheets.iter().map(|&(at, it)| (at, store.stamp(it)));
                         let tree = shared.proof.unfold(shown).ok_or_else(damaged)?;
                         unknown.insert((shared.into_owned(), tree))
                     }

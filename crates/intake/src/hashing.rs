@@ -6,6 +6,7 @@
 use std::hash::{BuildHasher, RandomState};
 
 pub(crate) type KeyedMap<K, V> = std::collections::HashMap<K, V, KeyedHash>;
+pub(crate) type KeyedSet<K> = std::collections::HashSet<K, KeyedHash>;
 
 /// The aHash function, which takes a fraction of the time of the standard library's SipHash.
 #[derive(Clone)]

@@ -4,7 +4,7 @@
 //! others after it. The latter need it all the same, to hold the books of the former, and fetching it would cost
 //! two hops. So they keep it.
 //!
-//! A late sheet is kept, not booked. It is checked as for a receipt, but stays in memory and apart
+//! A late sheet is kept, not booked. It must fit a quota, but stays in memory and apart
 //! from the store until some peer's book lists it and its sightings are here, and then it is as if we had fetched it. It never
 //! enters our own book by this way, and gets a receipt only if the log counts it. Whatever is not
 //! kept can still be fetched.
@@ -13,13 +13,13 @@ use crate::{Intake, Summary, early::EarlySightings, kept, quota::Usage};
 use bulkhead_primitives::work::{self, Work};
 use bulkhead_protocol::{
     ledger::Ledger,
-    sheet::{CheckedSheet, SheetId},
+    sheet::{CheckedSheet, Stamp},
 };
 use std::collections::HashMap;
 
 #[derive(Default)]
 pub(crate) struct LateSheets {
-    sheets: HashMap<SheetId, CheckedSheet>,
+    sheets: HashMap<Stamp, CheckedSheet>,
     /// Of all that were ever kept. It is a quota of its own, so a party whose book is full can
     /// still be late.
     usage: Usage,
@@ -29,33 +29,33 @@ impl LateSheets {
     /// Without its sightings the sheet is of no use, and has to be fetched like any other.
     pub fn take(
         &mut self,
-        id: &SheetId,
+        id: &Stamp,
         sightings: &EarlySightings,
         ledger: &Ledger,
-    ) -> Option<CheckedSheet> {
+    ) -> Option<(Stamp, CheckedSheet)> {
         work::charge(Work::Lookup, 1);
         let shard = self.sheets.get(id)?.header.shard;
         if !sightings.suffice_for(id, shard, ledger.roster()) {
             return None;
         }
-        self.sheets.remove(id)
+        self.sheets.remove_entry(id)
     }
 }
 
 impl Intake {
-    /// Whether a sheet that gets no receipt now is worth checking.
-    pub(crate) fn wants_late_sheet(&self, id: &SheetId) -> bool {
-        let is_in_time = self.sealing.closed && self.sealing.counted.is_none();
-        is_in_time && !self.has(id) && !self.late.sheets.contains_key(id)
-    }
-
     pub(crate) fn keep_late_sheet(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
+        if !self.sealing.closed || self.sealing.counted.is_some() {
+            return;
+        }
+        let stamp = sheet.stamp();
+        if self.store.index(&stamp).is_some() || self.late.sheets.contains_key(&stamp) {
+            return;
+        }
         let summary = Summary::of(&sheet, self.store.shards);
-        let is_wanted = self.wants_late_sheet(&sheet.id())
-            && self.objection(&summary, &self.late.usage, ledger).is_none();
+        let is_wanted = self.objection(&summary, &self.late.usage, ledger).is_none();
         if is_wanted && self.store.spool.reserve(kept::memory_bytes(&sheet)) {
             self.late.usage.add(&summary);
-            self.late.sheets.insert(sheet.id(), sheet);
+            self.late.sheets.insert(stamp, sheet);
         }
     }
 
@@ -74,8 +74,8 @@ impl Intake {
                 .all()
                 .filter_map(|copy| copy.ids.get(copy.indexes.len()))
                 .find_map(|id| self.late.take(id, &self.sightings.early, ledger));
-            let Some(sheet) = found else { break };
-            self.keep(sheet);
+            let Some((stamp, sheet)) = found else { break };
+            self.keep(sheet, stamp);
             self.gather_sightings(ledger);
             taken += 1;
         }

@@ -1,13 +1,13 @@
 //! What counterparts send each other, and what goes into the journal.
 
-use crate::{Heartbeat, RollCall, evidence::SharedSighting};
-use bulkhead_primitives::{OperatorId, Party, Signed, codec};
+use crate::{Heartbeat, LastWord, RollCall, evidence::SharedSighting};
+use bulkhead_primitives::{OperatorId, Party, Roster, Signed, codec};
 use bulkhead_protocol::{
     appeal::{Answer, Appeal},
     facts_appeal::{Facts, FactsAppeal},
     incarnation::Incarnation,
     seal::{AvailabilityAck, Seal},
-    sheet::{Sheet, SheetId},
+    sheet::{CheckedSheet, Sheet, Stamp},
     sighting::{GroupSighting, SheetSighting, SightedSheet},
 };
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ pub enum IntakeMessage {
     Page {
         book: BookName,
         start: u32,
-        ids: Vec<SheetId>,
+        ids: Vec<Stamp>,
         sheets: u32,
     },
     WantPage {
@@ -36,7 +36,7 @@ pub enum IntakeMessage {
         start: u32,
     },
     Sheets(Vec<SightedSheet>),
-    WantSheets(Vec<SheetId>),
+    WantSheets(Vec<Stamp>),
     /// "I have closed. Tell everyone once you hold my book."
     Sealed(Signed<Seal>),
     Ack(Signed<AvailabilityAck>),
@@ -50,7 +50,7 @@ pub enum IntakeMessage {
     Heartbeat(Heartbeat),
     /// "These sheets came in time."
     Sighting(GroupSighting),
-    WantSightings(Vec<SheetId>),
+    WantSightings(Vec<Stamp>),
     /// "Do you still take bids?"
     WantOpen(RollCall),
     /// "I do."
@@ -61,6 +61,14 @@ pub enum IntakeMessage {
     /// The worker answers this too, since it has the seeds.
     WantFacts(FactsAppeal),
     Facts(Box<Signed<Facts>>),
+    LastWord(LastWord),
+    /// To `WantSightings`, after the sender's last word: "I have not sighted these."
+    Denial {
+        moves: u64,
+        stamps: Vec<Stamp>,
+    },
+    /// Like `Sheets`, for those whose stamps are their ids.
+    SheetsById(Vec<SightedSheet>),
 }
 
 /// A peer's messages of one lane never wait behind those of another. All may be reordered in any case.
@@ -90,7 +98,11 @@ impl IntakeMessage {
             | Self::Sighting(_)
             | Self::WantSightings(_)
             | Self::WantOpen(_)
-            | Self::Open(_) => Lane::Sheets,
+            | Self::Open(_)
+            | Self::SheetsById(_)
+            | Self::Denial { .. }
+            // It would be of no use ahead of its sightings.
+            | Self::LastWord(_) => Lane::Sheets,
         }
     }
 }
@@ -126,6 +138,7 @@ impl BookReport {
 /// these, one after another.
 #[derive(Serialize, Deserialize)]
 pub enum Record<'a> {
+    /// One that was taken before format 13. It is verified, and its stamp is its id.
     Sheet(Cow<'a, Sheet>),
     /// More of this operator's own book.
     Book(Vec<u32>),
@@ -148,9 +161,11 @@ pub enum Record<'a> {
     },
     /// A part of that evidence for each of some sheets.
     SharedSighting(Cow<'a, SharedSighting>),
+    /// Its signature may be false.
+    StampedSheet(Cow<'a, Sheet>),
 }
 
-/// The items of a journal whose book is these sheets.
+/// The items of a journal whose book is these sheets, which are named by their ids.
 pub fn journal_of_book(book: Vec<SightedSheet>) -> impl Iterator<Item = bytes::Bytes> {
     (0..)
         .zip(book)
@@ -164,6 +179,19 @@ pub fn journal_of_book(book: Vec<SightedSheet>) -> impl Iterator<Item = bytes::B
 }
 
 impl Record<'_> {
+    /// The sheet, if it is one, and its stamp.
+    pub fn into_sheet(self, roster: &Roster) -> Option<(CheckedSheet, Stamp)> {
+        let (sheet, name): (_, fn(&CheckedSheet) -> Stamp) = match self {
+            Self::Sheet(sheet) => (sheet, CheckedSheet::id),
+            Self::StampedSheet(sheet) => (sheet, CheckedSheet::stamp),
+            _ => return None,
+        };
+        let genesis = roster.genesis_of(sheet.header.shard.window);
+        let sheet = CheckedSheet::from_own_disk(sheet.into_owned(), genesis);
+        let stamp = name(&sheet);
+        Some((sheet, stamp))
+    }
+
     /// Gives `take` each record of one item, and its bytes. `None` if that does, or if the item is
     /// malformed.
     pub fn unpack(

@@ -316,7 +316,7 @@ impl Intake {
                     .usage
                     .has_room(sheet.summary(), Allowance::RECEIPTS, ledger);
             if is_wanted && !self.book.members.contains(index) {
-                self.book.push(index, sheet);
+                self.book.push(index, &self.store);
             }
         }
         self.stalled_ticks = 0;

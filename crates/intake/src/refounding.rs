@@ -2,7 +2,7 @@
 
 use crate::{copies::starts_with, messages::Record};
 use bulkhead_primitives::Roster;
-use bulkhead_protocol::{seal::BookPrefix, sheet::SheetId};
+use bulkhead_protocol::{seal::BookPrefix, sheet::Stamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 /// The operator's own book and its copies of the others, as far as it has their sheets.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldBooks {
-    pub sheets: Vec<SheetId>,
+    pub sheets: Vec<Stamp>,
     /// As indexes into `sheets`.
     books: Vec<Vec<u32>>,
 }
@@ -24,6 +24,7 @@ impl HeldBooks {
             let read = Record::unpack(item, |record, _| {
                 match record {
                     Record::Sheet(sheet) => sheets.push(sheet.id_in(roster)),
+                    Record::StampedSheet(sheet) => sheets.push(sheet.stamp_in(roster)),
                     Record::Book(indexes) => own.extend(indexes),
                     Record::Copy {
                         book,

@@ -11,7 +11,7 @@ use bulkhead_primitives::{
     Committee, Party,
     work::{self, Work},
 };
-use bulkhead_protocol::sheet::SheetId;
+use bulkhead_protocol::sheet::{SheetId, Stamp};
 use hashbrown::HashTable;
 use std::hash::BuildHasher;
 
@@ -23,17 +23,19 @@ pub(crate) struct Store {
     cards: Vec<IndexCard>,
     evidence_log: EvidenceLog,
     /// Each sheet's index and its [short hash](Self::short_hash), so that the table can grow without
-    /// reading any id.
+    /// reading any stamp.
     indexes: HashTable<(u32, u32)>,
     hasher: KeyedHash,
     by_party: KeyedMap<Party, Vec<u32>>,
+    /// Whether any sheet is named by its id.
+    has_carried: bool,
 }
 
 /// All that a sighting, a page or a receipt needs of a sheet. Each of the six peers names the sheet
 /// twice, and to follow a pointer would cost more than all else that is then done.
 #[repr(align(64))]
 struct IndexCard {
-    id: SheetId,
+    stamp: Stamp,
     party: Party,
     evidence: SheetEvidence,
 }
@@ -56,6 +58,7 @@ impl Store {
             indexes: HashTable::new(),
             hasher: KeyedHash::default(),
             by_party: KeyedMap::default(),
+            has_carried: false,
         }
     }
 
@@ -67,24 +70,34 @@ impl Store {
         &self.sheets[index as usize]
     }
 
-    pub fn id(&self, index: u32) -> SheetId {
-        self.cards[index as usize].id
+    pub fn stamp(&self, index: u32) -> Stamp {
+        self.cards[index as usize].stamp
     }
 
     pub fn party(&self, index: u32) -> Party {
         self.cards[index as usize].party
     }
 
-    fn short_hash(&self, id: &SheetId) -> u32 {
-        self.hasher.hash_one(id) as u32
+    fn short_hash(&self, stamp: &Stamp) -> u32 {
+        self.hasher.hash_one(stamp) as u32
     }
 
-    pub fn index(&self, id: &SheetId) -> Option<u32> {
+    pub fn index(&self, stamp: &Stamp) -> Option<u32> {
         work::charge(Work::Lookup, 1);
-        let hash = self.short_hash(id);
-        let is_it = |&(index, its_hash): &_| its_hash == hash && self.id(index) == *id;
+        let hash = self.short_hash(stamp);
+        let is_it = |&(index, its_hash): &_| its_hash == hash && self.stamp(index) == *stamp;
         let (index, _) = self.indexes.find(widen(hash), is_it)?;
         Some(*index)
+    }
+
+    /// Whether the sheet was taken before format 13.
+    pub fn is_named_by_id(&self, index: u32) -> bool {
+        self.has_carried && self.stamp(index) == self.at(index).id()
+    }
+
+    /// The index of such a sheet, if it is sighted.
+    pub fn carried_index(&self, id: &SheetId) -> Option<u32> {
+        self.has_carried.then(|| self.sighted_index(id))?
     }
 
     pub fn indexes_of(&self, party: Party) -> &[u32] {
@@ -104,8 +117,8 @@ impl Store {
     }
 
     /// The sheet's index, if it is here with its sightings. No other may be in a book or a copy.
-    pub fn sighted_index(&self, id: &SheetId) -> Option<u32> {
-        self.index(id).filter(|index| self.is_sighted(*index))
+    pub fn sighted_index(&self, stamp: &Stamp) -> Option<u32> {
+        self.index(stamp).filter(|index| self.is_sighted(*index))
     }
 
     /// `record` is an encoded [`Record::Sightings`](crate::messages::Record::Sightings).
@@ -132,14 +145,15 @@ impl Store {
         sighted
     }
 
-    pub fn insert(&mut self, sheet: KeptSheet) -> u32 {
+    pub fn insert(&mut self, sheet: KeptSheet, stamp: Stamp) -> u32 {
         let index = self.sheets.len() as u32;
-        let hash = self.short_hash(&sheet.id());
+        let hash = self.short_hash(&stamp);
+        self.has_carried |= stamp == sheet.id();
         self.indexes
             .insert_unique(widen(hash), (index, hash), |(_, hash)| widen(*hash));
         self.by_party.entry(sheet.party()).or_default().push(index);
         self.cards.push(IndexCard {
-            id: sheet.id(),
+            stamp,
             party: sheet.party(),
             evidence: SheetEvidence::default(),
         });
@@ -167,7 +181,7 @@ impl Indexes {
 /// This operator's own book.
 #[derive(Default)]
 pub(crate) struct Book {
-    pub ids: Vec<SheetId>,
+    pub ids: Vec<Stamp>,
     pub indexes: Vec<u32>,
     pub members: Indexes,
     /// Of the book, and of the sheets that are pending.
@@ -183,14 +197,14 @@ impl Book {
         self.ids.len()
     }
 
-    pub fn push(&mut self, index: u32, sheet: &KeptSheet) {
-        self.usage.add(sheet.summary());
-        self.push_charged(index, sheet.id());
+    pub fn push(&mut self, index: u32, store: &Store) {
+        self.usage.add(store.at(index).summary());
+        self.push_charged(index, store.stamp(index));
     }
 
     /// For a sheet that `usage` counts already.
-    pub fn push_charged(&mut self, index: u32, id: SheetId) {
-        self.ids.push(id);
+    pub fn push_charged(&mut self, index: u32, stamp: Stamp) {
+        self.ids.push(stamp);
         self.indexes.push(index);
         self.members.insert(index);
     }

@@ -409,6 +409,12 @@ fn bidders_named_for(trick: Trick, source: &str, path: &str) -> Vec<String> {
 }
 
 #[test]
+fn operators_that_deny_every_sheet_keep_none_out() {
+    let paths = ["cheated: denied sheets that it had read", "quorum-had-read"];
+    withstands(Cheat::Deny, &paths);
+}
+
+#[test]
 fn a_bidder_that_tells_two_halves_two_things_is_named() {
     assert_eq!(
         bidders_named_for(Trick::Equivocate, LANE, "cheated: equivocated"),

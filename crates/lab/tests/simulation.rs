@@ -71,6 +71,11 @@ fn seeds_with_floors_and_plans_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_starved_machines_and_denials() {
+    passes(300_000_000..300_000_012);
+}
+
+#[test]
 fn seeds_keep_every_promise_however_many_are_killed_or_rebooted() {
     for seed in (0..8).chain(3_500_000..3_500_004) {
         if let Err(error) = simulate_default_policy(seed, Size::Small) {

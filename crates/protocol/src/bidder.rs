@@ -366,11 +366,6 @@ pub enum Reply {
     },
     /// Comes unasked, after the welcome or as soon as it is so: the party is revoked.
     Revoked,
-    /// Comes unasked under overload: "Your sheets wait in my queue, so have at most so many on their
-    /// way." The number doubles with each second in which it is not said again.
-    Busy {
-        sheets: u32,
-    },
     /// To `Hello`: the link's key is one that its account has replaced.
     KeyReplaced,
     Directory(DirectoryReply),

@@ -302,8 +302,8 @@ pub fn sighted_by(
     sheet: Sheet,
     signers: impl IntoIterator<Item = u8>,
 ) -> SightedSheet {
-    let id = sheet.id(ledger.roster().genesis());
-    let sign = |signer| sighting(ledger, sheet.header.shard, OperatorId(signer), &[id]).of_sheet(0);
+    let stamp = sheet.stamp_in(ledger.roster());
+    let sign = |signer| sighting(ledger, sheet.header.shard, OperatorId(signer), &[stamp]).of_sheet(0);
     let sightings = signers.into_iter().map(sign).collect();
     SightedSheet { sheet, sightings }
 }

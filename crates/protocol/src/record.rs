@@ -15,7 +15,7 @@ use crate::{
     resting::{HandOver, LoadRecord},
     results::{AuctionResult, Publication, results_tree},
     seal::{BookPrefix, Seal, agreed_set_digest},
-    sheet::{Sheet, SheetId},
+    sheet::{Sheet, SheetId, stamp_of},
     shuffle::Participation,
 };
 use bulkhead_primitives::{
@@ -52,11 +52,13 @@ pub struct Record {
     /// Names the ids of `struck_sheets`.
     pub struck: BookPrefix,
     pub loads: LoadRecord,
-    /// The book under each seal, as indexes into `sheets` followed by `struck_sheets`.
+    /// The book under each seal, as indexes into `sheets` followed by `struck_sheets`. The count of all those
+    /// is added wherever the book has the sheet's [stamp](crate::sheet::Stamp), and not its id.
     pub books: Vec<Vec<u32>>,
     /// The agreed set.
     pub sheets: Vec<Sheet>,
-    /// Those in the books that a [revocation](crate::party_seal) keeps out of it, by rising id.
+    /// Those in the books that are not in it, by rising id: one that a [revocation](crate::party_seal) keeps out,
+    /// one with a false signature, or a second copy of an agreed sheet.
     pub struck_sheets: Vec<Sheet>,
     /// In order of auction.
     pub results: Vec<AuctionResult>,
@@ -308,42 +310,58 @@ impl Record {
         // The id of a carried sheet does not cover its intake shard.
         let is_of_shard = |sheet: &SignedId| sheet.shard_index == cleared.shard.index;
         require(sheets.iter().all(is_of_shard), Flaw::Sheets)?;
-        let mut ids: Vec<_> = sheets.iter().map(|sheet| sheet.id).collect();
-        require(self.is_union_of_books(&ids), Flaw::Sheets)?;
+        require(self.is_union_of_books(sheets), Flaw::Sheets)?;
+        let agreed_count = sheets.len().saturating_sub(self.struck.sheets as usize);
+        let (agreed, struck) = sheets.split_at(agreed_count);
+        // No seal vouches for the signature of a sheet that a book names by its id.
+        let indexes = self.books.iter().flatten().map(|it| *it as usize);
+        let struck_by_id = indexes.filter_map(|it| struck.get(it.checked_sub(agreed_count)?));
+        let must_be_signed = Vec::from_iter(agreed.iter().chain(struck_by_id));
         require(
-            self.is_signed_by_bidders(sheets, ledger, random),
+            self.is_signed_by_bidders(&must_be_signed, ledger, random),
             Flaw::Unsigned,
         )?;
-        let struck = ids.split_off(ids.len().saturating_sub(self.struck.sheets as usize));
-        require(BookPrefix::of(&struck) == self.struck, Flaw::Sheets)?;
+        let ids_of = |sheets: &[SignedId]| Vec::from_iter(sheets.iter().map(|sheet| sheet.id));
+        require(BookPrefix::of(&ids_of(struck)) == self.struck, Flaw::Sheets)?;
+        let ids = ids_of(agreed);
+        require(BTreeSet::from_iter(&ids).len() == ids.len(), Flaw::Sheets)?;
         Ok(ids)
     }
 
-    fn is_union_of_books(&self, ids: &[SheetId]) -> bool {
+    fn is_union_of_books(&self, sheets: &[SignedId]) -> bool {
         if self.books.len() != self.seals.len() {
             return false;
         }
+        let mut names = vec![None; sheets.len()];
         for (book, seal) in self.books.iter().zip(&self.seals) {
             let mut listed = Vec::new();
-            for &index in book {
-                let Some(id) = ids.get(index as usize) else {
+            for &entry in book {
+                let stamped = (entry as usize).checked_sub(sheets.len());
+                let index = stamped.unwrap_or(entry as usize);
+                let Some(sheet) = sheets.get(index) else {
                     return false;
                 };
-                listed.push(*id);
+                let (first_entry, name) = *names[index].get_or_insert_with(|| match stamped {
+                    Some(_) => (entry, stamp_of(&sheet.id, &sheet.signature)),
+                    None => (entry, sheet.id),
+                });
+                if entry != first_entry {
+                    return false;
+                }
+                listed.push(name);
             }
             if BookPrefix::of(&listed) != seal.statement.book {
                 return false;
             }
         }
         // No seal vouches for a sheet that is in no book, or for a second copy of one.
-        let booked: BTreeSet<_> = self.books.iter().flatten().collect();
-        let distinct: BTreeSet<_> = ids.iter().collect();
-        booked.len() == ids.len() && distinct.len() == ids.len()
+        let distinct = BTreeSet::from_iter(names.iter().flatten().map(|(_, name)| name));
+        distinct.len() == sheets.len()
     }
 
     fn is_signed_by_bidders(
         &self,
-        sheets: &[SignedId],
+        sheets: &[&SignedId],
         ledger: &Ledger,
         random: &mut impl CryptoRng,
     ) -> bool {

@@ -1,13 +1,13 @@
 //! Seals, and the agreed set.
 //!
-//! Each operator keeps a *book* for each shard: the sheets that it answers for, in the order that
+//! Each operator keeps a *book* for each shard: the stamps of the sheets that it answers for, in the order that
 //! it took them. At the close it signs the book's length and hash. That seal enters the log once
 //! five operators hold every sheet under it, and with five seals the shard is *full*. Once
 //! all shards are, the window is *agreed*, and a shard's agreed set is the union of its five books.
 //! Until then a [move](crate::close) can delete the seals. Five receipts and five seals share an honest operator, so every saved sheet is in
-//! the set. A revoked party's later sheets are [struck](crate::party_seal) out of it.
+//! the set. A revoked party's later sheets are [struck](crate::party_seal) out of it, and so is any sheet with a false signature.
 
-use crate::{incarnation::Incarnation, sheet::SheetId};
+use crate::{incarnation::Incarnation, sheet::Stamp};
 use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Statement, Time, Window};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ pub struct BookPrefix {
 }
 
 impl BookPrefix {
-    pub fn of(book: &[SheetId]) -> Self {
+    pub fn of(book: &[Stamp]) -> Self {
         Self {
             sheets: book.len() as u32,
             hash: Digest::of_digests(book),
@@ -48,7 +48,7 @@ impl Statement for Seal {
     }
 }
 
-/// "I have checked every sheet of this book, and have it and them on my disk."
+/// "Every sheet of this book is sighted, and I have it and them on my disk."
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AvailabilityAck {
     pub author: OperatorId,

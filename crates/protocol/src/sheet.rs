@@ -202,6 +202,16 @@ pub struct Sheet {
 /// Names a sheet, whatever its signature. It is also what the bidder signs.
 pub type SheetId = Digest;
 
+/// Names a sheet with its signature, which may be false. Books and sightings have these, so operators
+/// agree on the bytes first, and all come to the same verdict on them afterwards.
+///
+/// A sheet that an operator took before format 13 is named by its id. Its signature was verified first.
+pub type Stamp = Digest;
+
+pub fn stamp_of(id: &SheetId, signature: &Signature) -> Stamp {
+    Digest::of("sheet stamp", &(id, signature))
+}
+
 fn identify(header: &Digest, ciphertext: &[u8]) -> SheetId {
     Digest::of("sheet", &(header, ciphertext))
 }
@@ -321,6 +331,10 @@ impl Sheet {
         self.id(roster.genesis_of(self.header.shard.window))
     }
 
+    pub fn stamp_in(&self, roster: &Roster) -> Stamp {
+        stamp_of(&self.id_in(roster), &self.signature)
+    }
+
     /// About the size of the sheet itself, which is what counts in a frame or a queue.
     pub fn weight_bytes(&self) -> u64 {
         let bids_bytes = size_of::<Bid>() * self.header.bids.len();
@@ -331,35 +345,22 @@ impl Sheet {
         (FIXED_BYTES + rows_bytes + self.header.series().weight_bytes()) as u64
     }
 
-    /// Checks everything but the signature, which is cheaper to check in company.
+    /// Checks everything but the signature, which is left to [`are_signed`].
     ///
     /// A sheet that passes at one point of the log passes at every later one, until its window is
     /// forgotten.
-    pub fn inspect(self, ledger: &Ledger) -> Result<InspectedSheet, Refusal> {
-        let key = self.signer(ledger)?.clone();
+    pub fn inspect(self, ledger: &Ledger) -> Result<CheckedSheet, Refusal> {
+        self.signer(ledger)?;
         let genesis = ledger.roster().genesis_of(self.header.shard.window);
-        Ok(self.with_key(key, genesis))
+        Ok(CheckedSheet::from_own_disk(self, genesis))
     }
 
     /// The same for a caller that must tell the party which sheet it refuses.
-    pub fn inspect_or_name(self, ledger: &Ledger) -> Result<InspectedSheet, (SheetId, Refusal)> {
+    pub fn inspect_or_name(self, ledger: &Ledger) -> Result<CheckedSheet, (SheetId, Refusal)> {
         let genesis = ledger.roster().genesis_of(self.header.shard.window);
         match self.signer(ledger) {
-            Ok(key) => Ok(self.with_key(key.clone(), genesis)),
+            Ok(_) => Ok(CheckedSheet::from_own_disk(self, genesis)),
             Err(refusal) => Err((self.id(genesis), refusal)),
-        }
-    }
-
-    fn with_key(self, key: PublicKey, genesis: &Digest) -> InspectedSheet {
-        let header_digest = self.header.digest(genesis);
-        let id = identify(&header_digest, &self.sealed);
-        InspectedSheet {
-            key,
-            facts: Facts {
-                sheet: self,
-                id,
-                header_digest,
-            },
         }
     }
 
@@ -496,49 +497,32 @@ struct Facts {
     header_digest: Digest,
 }
 
-/// A sheet that is good if its signature is.
-#[derive(Debug)]
-pub struct InspectedSheet {
-    key: PublicKey,
-    facts: Facts,
+/// Says of each sheet whether its party has signed it. That is far cheaper for many at once.
+///
+/// Every ledger under which a sheet passes [`Sheet::inspect`] gives the same answer, and so does every later one.
+pub fn are_signed(
+    sheets: &[CheckedSheet],
+    ledger: &Ledger,
+    random: &mut impl CryptoRng,
+) -> Vec<bool> {
+    let key_of = |sheet: &CheckedSheet| {
+        let header = &sheet.header;
+        let deployment = ledger.deployment(header.shard.window.deployment)?;
+        let admission = deployment.admission(header.party)?;
+        admission.signer(header.shard.window.round, header.later_key())
+    };
+    let keys = Vec::from_iter(sheets.iter().map(key_of));
+    let mut claims = Vec::with_capacity(sheets.len());
+    for (sheet, key) in sheets.iter().zip(&keys) {
+        claims.extend(key.map(|key| (key, sheet.id(), sheet.signature)));
+    }
+    let mut verdicts = verify_together(&claims, random).into_iter();
+    keys.iter()
+        .map(|key| key.is_some() && verdicts.next() == Some(true))
+        .collect()
 }
 
-impl InspectedSheet {
-    pub fn weight_bytes(&self) -> u64 {
-        self.facts.sheet.weight_bytes()
-    }
-
-    pub fn id(&self) -> SheetId {
-        self.facts.id
-    }
-
-    pub fn party(&self) -> Party {
-        self.facts.sheet.header.party
-    }
-
-    /// Checks the signatures together. The answers are in the order of the sheets.
-    pub fn verify_all(
-        sheets: Vec<Self>,
-        random: &mut impl CryptoRng,
-    ) -> Vec<Result<CheckedSheet, Refusal>> {
-        let signatures: Vec<_> = sheets
-            .iter()
-            .map(|it| (&it.key, it.id(), it.facts.sheet.signature))
-            .collect();
-        let verdicts = verify_together(&signatures, random);
-        let mut answers = Vec::with_capacity(sheets.len());
-        for (sheet, is_signed) in sheets.into_iter().zip(verdicts) {
-            if is_signed {
-                answers.push(Ok(CheckedSheet(Arc::new(sheet.facts))));
-            } else {
-                answers.push(Err(Refusal::BadSignature));
-            }
-        }
-        answers
-    }
-}
-
-/// A sheet that is well formed, allowed, and signed by its party. Cheap to clone.
+/// A sheet that is well formed and allowed. Its signature is [another matter](are_signed). Cheap to clone.
 #[derive(Debug, Clone)]
 pub struct CheckedSheet(Arc<Facts>);
 
@@ -565,6 +549,10 @@ impl CheckedSheet {
 
     pub fn id(&self) -> SheetId {
         self.0.id
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        stamp_of(&self.0.id, &self.signature)
     }
 
     pub fn header_digest(&self) -> &Digest {

@@ -3,11 +3,11 @@
 //! An operator that takes a sheet from its bidder while the shard is open signs a [`Sighting`] of
 //! it. A sheet is *sighted* once t + 1 operators have. One of them is honest, so the sheet existed
 //! before that operator's close, was within its party's quota there, and that operator knew of no
-//! revocation. Only a sighted sheet enters an honest book, and its sightings go wherever it goes.
+//! revocation. A sighting names the sheet's [`Stamp`], and says nothing of whether its signature holds. Only a sighted sheet enters an honest book, and its sightings go wherever it goes.
 //!
 //! As with receipts, one signature covers the Merkle root of a group of sheets.
 
-use crate::sheet::{Sheet, SheetId};
+use crate::sheet::{Sheet, Stamp};
 use bulkhead_primitives::{
     Digest, OperatorId, Roster, SecretKey, Shard, Signature, Signed, Statement, Window, merkle,
     verify_together,
@@ -41,7 +41,7 @@ impl Statement for Sighting {
 /// A sighting as its signer sends it to a counterpart, who knows the signer and the shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupSighting {
-    pub ids: Vec<SheetId>,
+    pub ids: Vec<Stamp>,
     pub signature: Signature,
 }
 
@@ -98,7 +98,7 @@ impl GroupSighting {
 impl CheckedSighting {
     /// Signs for at most [`SIGHTING_SHEETS_MAX`] sheets.
     pub fn sign(
-        ids: &[SheetId],
+        ids: &[Stamp],
         shard: Shard,
         (roster, signer, key): (&Roster, OperatorId, &SecretKey),
     ) -> Self {
@@ -112,7 +112,7 @@ impl CheckedSighting {
         }
     }
 
-    pub fn ids(&self) -> &[SheetId] {
+    pub fn ids(&self) -> &[Stamp] {
         self.tree.leaves()
     }
 
@@ -147,7 +147,7 @@ impl CheckedSighting {
 /// once.
 #[must_use]
 pub fn are_all_sighted<'a>(
-    sheets: impl IntoIterator<Item = (SheetId, &'a [SheetSighting])>,
+    sheets: impl IntoIterator<Item = (Stamp, &'a [SheetSighting])>,
     shard: Shard,
     roster: &Roster,
     random: &mut impl CryptoRng,
@@ -207,7 +207,7 @@ mod tests {
     use crate::fixtures;
     use bulkhead_primitives::{Window, codec};
 
-    fn ids(count: usize) -> Vec<SheetId> {
+    fn ids(count: usize) -> Vec<Stamp> {
         (0..count).map(|it| Digest::of("id", &it)).collect()
     }
 
@@ -224,7 +224,7 @@ mod tests {
         signers.iter().map(sign).collect()
     }
 
-    fn is_sighted(id: SheetId, sightings: &[SheetSighting], shard: Shard) -> bool {
+    fn is_sighted(id: Stamp, sightings: &[SheetSighting], shard: Shard) -> bool {
         let ledger = fixtures::ledger(1);
         are_all_sighted([(id, sightings)], shard, ledger.roster(), &mut rand::rng())
     }

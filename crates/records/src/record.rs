@@ -56,8 +56,10 @@ impl EncodedRecord {
         let booked = agreed.sheets.iter().chain(&agreed.struck);
         let indexes = booked.map(|(index, _)| *index as usize);
         let mut numbers = vec![0u32; indexes.clone().max().map_or(0, |last| last + 1)];
+        let count = indexes.clone().count() as u32;
         for (number, index) in (0..).zip(indexes) {
-            numbers[index] = number;
+            let is_stamped = !agreed.named_by_id.contains(&(index as u32));
+            numbers[index] = if is_stamped { count + number } else { number };
         }
         let renumber =
             |book: &Vec<u32>| book.iter().map(|&index| numbers[index as usize]).collect();

@@ -69,8 +69,6 @@ struct Pending {
 /// What the other parts must know of a sheet's progress.
 #[derive(Clone, Copy)]
 pub(super) enum Milestone {
-    /// t + 1 operators have refused it, for whatever reason.
-    TurnedAway,
     /// An operator says that it has no room for a withdrawal. `is_sure` once t + 1 do.
     LacksRoom {
         is_sure: bool,
@@ -187,16 +185,13 @@ impl Fates {
     ) {
         self.resends
             .clear(|window, to| to == operator && is_wanted(window));
-        let mut lacking = BTreeMap::<Window, Vec<Position>>::new();
+        let mut positions = Vec::new();
         for (position, pending) in &self.pending {
             let window = pending.sheet.window();
             if is_wanted(window) && pending.lacks(operator) {
-                lacking.entry(window).or_default().push(*position);
+                self.resends.note_sent((window, operator), *position, context);
+                positions.push(*position);
             }
-        }
-        let mut positions = Vec::new();
-        for (window, all) in lacking {
-            positions.extend(self.resends.begin_afresh((window, operator), all, context));
         }
         self.resend(operator, positions, context);
     }
@@ -412,10 +407,7 @@ impl Fates {
             return;
         };
         let one_honest = context.me.roster.committee().one_honest();
-        let is_first = pending.refusals.insert(operator, reason).is_none();
-        if is_first && pending.refusals.len() == one_honest {
-            self.milestones.push((Milestone::TurnedAway, *id, window));
-        }
+        pending.refusals.insert(operator, reason);
         if pending.objected.is_none()
             && let Some(objection) = pending.objection(one_honest, Refusal::is_objection)
         {
@@ -588,7 +580,7 @@ pub(super) enum Outlook {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Status {
     Unknown,
-    /// It is held, or not durable yet.
+    /// It is not durable yet.
     Unsent,
     Sent,
     Settled(Verdict),

@@ -41,8 +41,6 @@ pub(crate) enum Input {
     Cancel(CallId),
     /// Another folder has signed this request in this round, in sheets that we have taken back.
     Adopt(u64, Arc<NamedRequest>),
-    /// The next sync must make every sheet durable, even those that are held.
-    Flush,
     Synced(Durable),
     /// The journal of a round that is forgotten. Those of the other rounds come before any call or link.
     Recall(u64, Vec<JournalRecord>),
@@ -80,8 +78,6 @@ pub(crate) struct Bidding {
     successors: Successors,
     /// These have become durable since the last step, and share a frame.
     durable: Vec<Arc<SheetWithValues>>,
-    /// The observer was told of these while they were held.
-    reported: BTreeSet<SheetId>,
     /// The first window that is not known to be agreed.
     open: Option<Window>,
     calendar: Option<Calendar>,
@@ -111,7 +107,6 @@ impl Bidding {
             reply,
             Reply::Receipt(_)
                 | Reply::Refused { .. }
-                | Reply::Busy { .. }
                 | Reply::Reserved(_)
                 | Reply::LastGrant { .. }
                 | Reply::Ruling(..)
@@ -127,7 +122,6 @@ impl Bidding {
                 self.register.names.remember(round, &request);
                 context.append(round, JournalRecord::Named(request));
             }
-            Input::Flush => self.outgoing.journal_all(context),
             Input::Synced(Durable::Sheets(sheets)) => self.durable.extend(sheets),
             Input::Synced(Durable::Rivalries) => self.reservations.note_synced(),
             Input::Recall(round, records) => self.recall(round, &records, context),
@@ -172,10 +166,7 @@ impl Bidding {
             signing,
         };
         self.calls.advance(&mut parts, context);
-        self.release(context);
-        self.fates
-            .resends
-            .set_unanswered_max(self.outgoing.limit(context));
+        self.sync_new_sheets(context);
         self.fates.resend_due(context);
     }
 
@@ -240,8 +231,7 @@ impl Bidding {
         self.register.remember(&successor);
         // A copy of this folder, or a process that died before it had journaled the rest, may have signed it.
         if self.fates.track(&successor) {
-            self.outgoing.push(successor.clone(), rivalry);
-            self.outgoing.journal_all(context);
+            self.outgoing.push(successor.clone(), rivalry, context);
         }
         for id in followed {
             let record = JournalRecord::Successor(*id, successor.id);
@@ -270,10 +260,6 @@ impl Bidding {
                     sheets,
                     reason,
                 });
-            }
-            Reply::Busy { sheets } => {
-                self.outgoing.hear_busy(operator, sheets, context.now);
-                self.fates.resends.note_busy(operator, context);
             }
             Reply::Reserved(answer) => {
                 self.ranges.overhear(operator, &answer);
@@ -317,46 +303,27 @@ impl Bidding {
         }
     }
 
-    /// Follows the sheets that have just been signed or taken back, and lets go those whose turn it is.
-    fn release(&mut self, context: &mut Context) {
-        let late = self
-            .outgoing
-            .advance(self.open, self.calendar.as_ref(), context);
-        for sheet in self.outgoing.take_new() {
-            // Its wait for a receipt has begun, though it is not even durable.
-            if self.fates.track(&sheet) && !self.outgoing.is_on_its_way(&sheet) {
-                self.reported.insert(sheet.id);
-                context.report(Event::Sent(sheet.clone()));
-                context.report(Event::Held(sheet.id));
-            }
+    /// Follows the sheets that have just been signed or taken back.
+    fn sync_new_sheets(&mut self, context: &mut Context) {
+        let sheets = self.outgoing.take_new();
+        for sheet in &sheets {
+            self.fates.track(sheet);
         }
-        for sheet in late {
-            self.reported.remove(&sheet.id);
-            self.fates
-                .settle(&sheet.id, Fate::Refused(Refusal::Late), context);
+        if !sheets.is_empty() {
+            context.effects.push(Effect::Sync(Durable::Sheets(sheets)));
         }
     }
 
     fn send_durable(&mut self, context: &mut Context) {
-        let is_unsent =
-            |sheet: &Arc<SheetWithValues>| self.fates.status(&sheet.id) == Status::Unsent;
-        let (sheets, known): (Vec<_>, _) = mem::take(&mut self.durable)
-            .into_iter()
-            .partition(is_unsent);
+        let mut sheets = mem::take(&mut self.durable);
         // The register has nothing of a round that is forgotten, so a sheet may be taken back twice.
-        for sheet in known {
-            self.outgoing.note_answered(&sheet.id, sheet.window());
-        }
+        sheets.retain(|sheet| self.fates.status(&sheet.id) == Status::Unsent);
         if sheets.is_empty() {
             return;
         }
         let mut unchecked = Vec::new();
         for sheet in &sheets {
-            if self.reported.remove(&sheet.id) {
-                context.report(Event::Released(sheet.id));
-            } else {
-                context.report(Event::Sent(sheet.clone()));
-            }
+            context.report(Event::Sent(sheet.clone()));
             self.fates.note_sent(sheet, context);
             match self.outgoing.take_rivalry(&sheet.id) {
                 Some(rivalry) => self.rivals.conclude(sheet.clone(), rivalry),
@@ -374,12 +341,8 @@ impl Bidding {
 
     fn pass_on_milestones(&mut self, context: &Context) {
         for (milestone, id, window) in self.fates.take_milestones() {
-            if !matches!(milestone, Milestone::LacksRoom { .. }) {
-                self.outgoing.note_answered(&id, window);
-            }
             match milestone {
                 Milestone::LacksRoom { is_sure } => self.note_no_room(&id, is_sure, context),
-                Milestone::TurnedAway => {}
                 Milestone::Receipted => self.rivals.press(&id),
                 Milestone::KeyReplaced => self.rekeying.add(self.fates.sheet(&id).cloned()),
                 Milestone::Settled => {
@@ -446,10 +409,8 @@ impl Bidding {
         let shard = context.me.shard(window);
         for sheet in sheets {
             tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
-            self.outgoing.push(sheet, None);
+            self.outgoing.push(sheet, None, context);
         }
-        // They have been sent before, so only the operators can tell whether they are late.
-        self.outgoing.journal_all(context);
     }
 
     /// The round's sheets that have no fate are sent again. If it is over, the operators answer from the
@@ -535,7 +496,6 @@ impl Bidding {
         let dues = [
             self.calls.next_due(),
             self.reservations.next_due(),
-            self.outgoing.next_due(),
             self.rivals.next_due(),
             self.merging.next_due(),
         ];

@@ -14,9 +14,7 @@
 //!
 //! Every pause doubles with each repeat, since a cheater can ask for ever.
 //!
-//! While the operators are busy, none is sent a sheet again if that would leave more unanswered than they
-//! allow. Such a sheet is *deferred* until answers make room. A probe needs no room, but while
-//! the operators are [overloaded](crate::answer_times::Overload) it is held back for up to the longest pause.
+//! While the operators are [overloaded](crate::answer_times::Overload), a probe is held back for up to the longest pause.
 
 use super::context::Context;
 use bulkhead_primitives::{Instant, OperatorId, Window};
@@ -45,8 +43,6 @@ pub(super) enum Repeat {
 pub(super) struct Resends {
     lines: BTreeMap<(Window, OperatorId), Line>,
     pace: Pace,
-    /// How many sheets each line may have on their way.
-    unanswered_max: usize,
     /// Nothing is due before this.
     next_due: Instant,
 }
@@ -77,7 +73,6 @@ struct Line {
     first_sent: BTreeMap<Position, Instant>,
     put_off: BTreeSet<Position>,
     due: BTreeMap<Position, Instant>,
-    deferred: BTreeSet<Position>,
     /// How often each has been sent again.
     repeats: BTreeMap<Position, u32>,
     probe_due: Option<Instant>,
@@ -147,7 +142,6 @@ impl Default for Resends {
                 pause_max: timing::RESEND_MAX,
                 answers: BTreeMap::new(),
             },
-            unanswered_max: usize::MAX,
             next_due: Instant::NEVER,
         }
     }
@@ -160,10 +154,6 @@ impl Resends {
 
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
         self.pace.is_overloaded = is_overloaded;
-    }
-
-    pub fn set_unanswered_max(&mut self, sheets: usize) {
-        self.unanswered_max = sheets;
     }
 
     /// `change` gives the earliest time that it has set.
@@ -186,26 +176,6 @@ impl Resends {
         });
     }
 
-    /// Of sheets that are to go as if for the first time, gives those that may go now, and defers the rest.
-    pub fn begin_afresh(
-        &mut self,
-        to: (Window, OperatorId),
-        mut positions: Vec<Position>,
-        context: &Context,
-    ) -> Vec<Position> {
-        let deferred = positions.split_off(self.unanswered_max.min(positions.len()));
-        for position in &positions {
-            self.note_sent(to, *position, context);
-        }
-        if !deferred.is_empty() {
-            self.change(to, context, |line, _| {
-                line.deferred.extend(deferred);
-                context.now + timing::BACKOFF_MIN
-            });
-        }
-        positions
-    }
-
     pub fn note_answer(
         &mut self,
         from: (Window, OperatorId),
@@ -220,17 +190,6 @@ impl Resends {
             self.change(from, context, |line, clock| {
                 line.note_answer(position, repeat, clock)
             });
-        }
-    }
-
-    /// The operator has said that our sheets wait in its queue.
-    pub fn note_busy(&mut self, operator: OperatorId, context: &Context) {
-        for ((_, of), line) in &mut self.lines {
-            if *of == operator
-                && let Some(due) = &mut line.probe_due
-            {
-                *due = self.pace.clock(operator, context).probe_after(0).max(*due);
-            }
         }
     }
 
@@ -290,11 +249,8 @@ impl Resends {
             let clock = self.pace.clock(*operator, context);
             all.push((
                 *operator,
-                line.take_due(&is_pending, self.unanswered_max, clock),
+                line.take_due(&is_pending, clock),
             ));
-            if !line.deferred.is_empty() {
-                earliest = context.now;
-            }
             let dues = line.due.values().chain(&line.probe_due);
             earliest = dues.copied().fold(earliest, Instant::min);
         }
@@ -345,7 +301,6 @@ impl Line {
 
         // It may have been taken for lost.
         self.due.remove(&position);
-        self.deferred.remove(&position);
         let mut soon = BTreeSet::new();
         if repeat == Repeat::WhenReady {
             self.put_off.insert(position);
@@ -370,7 +325,6 @@ impl Line {
     /// It stays among the unanswered, since an answer to it still shows which earlier ones are lost.
     fn note_settled(&mut self, position: Position, clock: Clock) -> Instant {
         self.due.remove(&position);
-        self.deferred.remove(&position);
         self.repeats.remove(&position);
         if self.put_off.remove(&position)
             && let Some(&successor) = self.put_off.last()
@@ -399,19 +353,11 @@ impl Line {
     fn take_due(
         &mut self,
         is_pending: impl Fn(&Position) -> bool,
-        unanswered_max: usize,
         clock: Clock,
     ) -> BTreeSet<Position> {
         let now = clock.context.now;
         let due = self.due.extract_if(.., |_, due| *due <= now);
-        self.deferred.extend(due.map(|(position, _)| position));
-        let unanswered = self.unanswered.iter().filter(|it| is_pending(it));
-        let mut sheets = BTreeSet::new();
-        if !self.deferred.is_empty() {
-            let room = unanswered_max.saturating_sub(unanswered.count());
-            let deferred = std::iter::from_fn(|| self.deferred.pop_first());
-            sheets.extend(deferred.filter(&is_pending).take(room));
-        }
+        let mut sheets = BTreeSet::from_iter(due.map(|(position, _)| position).filter(&is_pending));
         if self.take_probe(clock) {
             let put_off = self
                 .put_off

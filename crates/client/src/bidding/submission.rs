@@ -167,11 +167,7 @@ impl Submission {
             if let Some(first_call) = self.first_call {
                 ranges.note_signed(&sheet, first_call);
             }
-            outgoing.push(sheet, None);
-        }
-        // None of a named request's sheets may leave before all are durable, or a repeat would sign it again.
-        if self.naming.is_some() {
-            outgoing.journal_all(context);
+            outgoing.push(sheet, None, context);
         }
         Ok(Outcome {
             orders_by_sheet: signing.orders_by_sheet,

@@ -1,8 +1,8 @@
-//! Operators that are slow to answer, or say that they are busy.
+//! Operators that are slow to answer.
 
-use crate::{A_WHILE, exchange::*, test};
+use crate::{exchange::*, test};
 use bulkhead_client::{Client, Event, Fate, Ticket};
-use bulkhead_protocol::{bidder::Reply, sheet::Refusal, timing};
+use bulkhead_protocol::{bidder::Reply, timing};
 use std::{
     sync::{
         Arc,
@@ -15,7 +15,7 @@ const SHEETS: usize = 50;
 
 /// A carrier that gets no receipts while its operators are swamped.
 struct Swamped {
-    carrier: Client,
+    _carrier: Client,
     is_swamped: Arc<AtomicBool>,
     /// How many sheets operator 0 has answered meanwhile, and after that.
     answered: Arc<[AtomicUsize; 2]>,
@@ -23,8 +23,8 @@ struct Swamped {
 }
 
 impl Swamped {
-    /// So many operators allow one sheet on its way. The carrier has then signed [`SHEETS`].
-    async fn with_busy(exchange: &Exchange, operators: u8) -> Self {
+    /// The carrier has then signed [`SHEETS`].
+    async fn new(exchange: &Exchange) -> Self {
         let is_swamped = Arc::new(AtomicBool::new(true));
         let answered = Arc::new([0, 0].map(AtomicUsize::new));
         let flag = is_swamped.clone();
@@ -39,10 +39,7 @@ impl Swamped {
             if operator.0 == 0 {
                 counts[usize::from(!is_swamped)].fetch_add(sheets, Relaxed);
             }
-            if !is_swamped {
-                return vec![reply];
-            }
-            Vec::from_iter((operator.0 < operators).then_some(Reply::Busy { sheets: 1 }))
+            Vec::from_iter((!is_swamped).then_some(reply))
         });
         let carrier = exchange.client_flooded(CARRIER, lie).await;
         let mut tickets = carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap();
@@ -51,7 +48,7 @@ impl Swamped {
             tickets.append(&mut carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap());
         }
         Self {
-            carrier,
+            _carrier: carrier,
             is_swamped,
             answered,
             tickets,
@@ -71,7 +68,7 @@ impl Swamped {
 #[test]
 fn an_operator_that_answers_nothing_for_a_whole_rush_gets_a_sheet_again_less_than_once() {
     test(async |exchange| {
-        let mut swamped = Swamped::with_busy(&exchange, 0).await;
+        let mut swamped = Swamped::new(&exchange).await;
         exchange.world.sleep(timing::LEAST_TIME_MAX).await;
         let sendings = swamped.answered[0].load(Relaxed);
         assert!((SHEETS + 1..2 * SHEETS).contains(&sendings), "{sendings}");
@@ -83,7 +80,7 @@ fn an_operator_that_answers_nothing_for_a_whole_rush_gets_a_sheet_again_less_tha
 #[test]
 fn the_answer_to_one_probe_brings_back_all_that_was_lost() {
     test(async |exchange| {
-        let mut swamped = Swamped::with_busy(&exchange, 0).await;
+        let mut swamped = Swamped::new(&exchange).await;
         exchange.world.sleep(Duration::from_secs(1)).await;
         let start = exchange.world.now();
         assert_eq!(swamped.fates_once_relieved().await, [Fate::Saved; SHEETS]);
@@ -92,112 +89,14 @@ fn the_answer_to_one_probe_brings_back_all_that_was_lost() {
 }
 
 #[test]
-fn three_busy_operators_hold_sheets_back_and_two_do_not() {
-    for operators in [2, 3] {
-        test(async move |exchange| {
-            let mut swamped = Swamped::with_busy(&exchange, operators).await;
-            exchange.world.sleep(Duration::from_millis(700)).await;
-            let sent = swamped.answered[0].load(Relaxed);
-            assert!(
-                if operators == 2 {
-                    sent == SHEETS
-                } else {
-                    sent <= 2
-                },
-                "{sent} with {operators}"
-            );
-            assert_eq!(swamped.fates_once_relieved().await, [Fate::Saved; SHEETS]);
-        });
-    }
-}
-
-#[test]
-fn sheets_that_are_held_at_the_close_are_late_and_cost_the_operators_nothing() {
+fn no_sheet_waits_for_the_answers_to_earlier_ones() {
     test(async |exchange| {
-        let mut swamped = Swamped::with_busy(&exchange, 7).await;
+        let mut swamped = Swamped::new(&exchange).await;
+        exchange.world.sleep(Duration::from_millis(700)).await;
+        assert_eq!(swamped.answered[0].load(Relaxed), SHEETS);
         exchange.admin.close(WINDOW).await;
         exchange.world.sleep(Duration::from_millis(500)).await;
-        let fates = swamped.fates_once_relieved().await;
-        assert_eq!(
-            (fates[0], fates[SHEETS - 1]),
-            (Fate::Saved, Fate::Refused(Refusal::Late))
-        );
-        assert!(
-            swamped
-                .answered
-                .iter()
-                .all(|count| count.load(Relaxed) < SHEETS / 2)
-        );
-
-        exchange.machine(CARRIER).wipe();
-        let carrier = exchange.client(CARRIER).await;
-        carrier.catch_up(0).await.unwrap();
-        let saved = fates.iter().filter(|fate| **fate == Fate::Saved).count();
-        assert_eq!(carrier.sheets(0).await.unwrap().len(), saved);
-    });
-}
-
-#[test]
-fn a_held_sheet_that_a_copy_of_the_folder_has_sent_is_not_called_late() {
-    test(async |exchange| {
-        let mut swamped = Swamped::with_busy(&exchange, 7).await;
-        swamped.carrier.flush().await.unwrap();
-        let spare = exchange.world.machine("spare");
-        spare.restore(&exchange.machine(CARRIER).image());
-        let copy = Client::start(spare.boot(), exchange.config(CARRIER))
-            .await
-            .unwrap();
-        exchange.world.sleep(Duration::from_millis(700)).await;
-        exchange.admin.close(WINDOW).await;
-        exchange.world.sleep(A_WHILE).await;
-        assert_eq!(copy.sheets(0).await.unwrap().len(), SHEETS);
         assert_eq!(swamped.fates_once_relieved().await, [Fate::Saved; SHEETS]);
-    });
-}
-
-#[test]
-fn a_new_link_brings_busy_operators_no_more_sheets_than_they_allow() {
-    test(async |exchange| {
-        let is_busy = Arc::new(AtomicBool::new(false));
-        let is_swamped = Arc::new(AtomicBool::new(true));
-        let answered = Arc::new(AtomicUsize::new(0));
-        let (busy, swamped, count) = (is_busy.clone(), is_swamped.clone(), answered.clone());
-        let lie: Flood = Arc::new(move |operator, reply| {
-            let warning = busy.load(Relaxed).then_some(Reply::Busy { sheets: 1 });
-            let sheets = match &reply {
-                Reply::Receipt(receipt) => receipt.sheets.len(),
-                Reply::Refused { sheets, .. } => sheets.len(),
-                _ => 0,
-            };
-            if operator.0 == 0 {
-                count.fetch_max(sheets, Relaxed);
-            }
-            let is_heard = sheets == 0 || !swamped.load(Relaxed);
-            Vec::from_iter(warning.into_iter().chain(is_heard.then_some(reply)))
-        });
-        let carrier = exchange.client_flooded(CARRIER, lie).await;
-        let mut tickets = Vec::new();
-        for _ in 0..SHEETS {
-            tickets.append(&mut carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap());
-        }
-        exchange.world.sleep(Duration::from_secs(1)).await;
-        is_busy.store(true, Relaxed);
-        exchange.world.sleep(Duration::from_millis(1500)).await;
-        answered.store(0, Relaxed);
-        for worker in [1, 2] {
-            let worker = exchange.node(0, worker);
-            worker.kill();
-            exchange.restart_worker(bulkhead_primitives::OperatorId(0), &worker);
-        }
-        exchange.world.sleep(Duration::from_secs(2)).await;
-        let at_once = answered.load(Relaxed);
-        assert!((1..=8).contains(&at_once), "{at_once} sheets at once");
-
-        is_busy.store(false, Relaxed);
-        is_swamped.store(false, Relaxed);
-        for ticket in tickets {
-            assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
-        }
     });
 }
 

@@ -79,20 +79,4 @@ impl Outages {
     pub(super) fn unable_for(&self, situation: Situation) -> Option<Duration> {
         Some(self.now.since(self.last_able(situation)?))
     }
-
-    /// Whether the close has come before we could make up for a gap in the heartbeats. A gap need not
-    /// move the close: it may be short, or be refuted.
-    pub fn is_catching_up(&self) -> bool {
-        // Before a close by hand nobody sends heartbeats, so their absence says nothing.
-        self.catch_up_ticks > 0 && self.clock >= self.close
-    }
-
-    pub(super) fn has_heard_quorum_within(&self, span: Duration, situation: Situation) -> bool {
-        let Outages { now, heard, .. } = self;
-        let peers = heard
-            .values()
-            .filter(|(at, _)| now.since(*at) < span)
-            .count();
-        peers + 1 >= situation.committee().quorum()
-    }
 }

@@ -15,7 +15,7 @@ fn book(bench: &mut Bench, bidder: u32) -> Vec<SheetId> {
     for version in 0..fixtures::QUOTA.sheets {
         let sheet = bench.sheet(bidder, version);
         bench.submit(&sheet, [0]);
-        ids.push(bench.id(&sheet));
+        ids.push(bench.stamp(&sheet));
     }
     ids
 }

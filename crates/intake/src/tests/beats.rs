@@ -14,8 +14,8 @@ fn many_sheets(bench: &Bench) -> Vec<Sheet> {
     (0..fixtures::BIDDERS).flat_map(of).collect()
 }
 
-fn ids(bench: &Bench, sheets: &[Sheet]) -> Vec<SheetId> {
-    sheets.iter().map(|sheet| bench.id(sheet)).collect()
+fn ids(bench: &Bench, sheets: &[Sheet]) -> Vec<Stamp> {
+    sheets.iter().map(|sheet| bench.stamp(sheet)).collect()
 }
 
 fn sighting(bench: &Bench, signer: u8, ids: &[SheetId]) -> (OperatorId, IntakeMessage) {
@@ -25,13 +25,18 @@ fn sighting(bench: &Bench, signer: u8, ids: &[SheetId]) -> (OperatorId, IntakeMe
 }
 
 /// At operator 0.
-fn beat(bench: &mut Bench, sheets: &[Sheet], messages: Vec<(OperatorId, IntakeMessage)>) -> Taken {
-    let inspect = |sheet: &Sheet| sheet.clone().inspect(&bench.ledger).unwrap();
-    let sheets = sheets.iter().map(inspect).collect();
+fn beat(bench: &mut Bench, sheets: &[Sheet], messages: Vec<(OperatorId, IntakeMessage)>) {
     let intake = &mut bench.nodes[0].intake;
-    let taken = intake.take_beat(sheets, messages, &bench.ledger, &mut bench.random);
+    let arrival = |sheet: &Sheet| Arrival {
+        sheet: sheet.clone().inspect(&bench.ledger).unwrap(),
+        read_at: intake.outages.now(),
+    };
+    let arrivals = sheets.iter().map(arrival).collect();
+    intake.offer(arrivals, &bench.ledger, &mut bench.random);
+    for (from, message) in messages {
+        intake.receive(from, message, &bench.ledger, &mut bench.random);
+    }
     bench.drive(0);
-    taken
 }
 
 /// The sheets that operator 0 hands over, whose sightings must hold.
@@ -44,7 +49,7 @@ fn fetch(bench: &mut Bench, ids: &[SheetId]) -> usize {
         if let IntakeMessage::Sheets(sheets) = message {
             let claims = sheets
                 .iter()
-                .map(|it| (bench.id(&it.sheet), &it.sightings[..]));
+                .map(|it| (bench.stamp(&it.sheet), &it.sightings[..]));
             assert!(are_all_sighted(
                 claims,
                 SHARD,
@@ -68,11 +73,13 @@ fn a_forgery_in_a_beat_costs_no_other_sheet_its_receipt() {
     sheets[45].signature = sheets[44].signature;
     let ids = ids(&bench, &sheets);
     let messages = [1, 2].map(|signer| sighting(&bench, signer, &ids));
-    let taken = beat(&mut bench, &sheets, messages.into());
-    assert_eq!((taken.sheets, taken.forgers), (79, [party(2)].into()));
-    assert_eq!(bench.refusals, [(ids[45], Refusal::BadSignature)].into());
-    assert!(bench.tallies.len() == 79 && !bench.tallies.contains_key(&ids[45]));
-    assert_eq!(bench.nodes[0].intake.sheets_of(party(2)).len(), 19);
+    beat(&mut bench, &sheets, messages.into());
+    let forged = bench.id(&sheets[45]);
+    assert_eq!(bench.refusals, [(forged, Refusal::BadSignature)].into());
+    assert!(bench.tallies.len() == 79 && !bench.tallies.contains_key(&forged));
+    let intake = &mut bench.nodes[0].intake;
+    let shown = intake.signed_sheets_of(party(2), 0, &bench.ledger, &mut bench.random);
+    assert_eq!(shown.unwrap().len(), 19);
 }
 
 /// Each signer groups the sheets in its own way, among sheets that never come, and says it all twice.
@@ -105,8 +112,7 @@ fn every_sheet_can_be_proved_however_its_sightings_were_grouped_and_after_a_rest
         // The heir has one of the sheets already, so it numbers them all differently.
         bench.restart(0, 0, Start::Rebuilding);
         let heir = &mut bench.nodes[0].intake;
-        let genesis = bench.ledger.roster().genesis();
-        heir.keep(CheckedSheet::from_own_disk(sheets[70].clone(), genesis));
+        heir.plant(&sheets[70], &bench.ledger);
         heir.inherit(&[journal], Start::Restarted, &bench.ledger);
         bench.drive(0);
         bench.restart(0, usize::MAX, RESTARTED);
@@ -118,7 +124,7 @@ fn every_sheet_can_be_proved_however_its_sightings_were_grouped_and_after_a_rest
 fn one_signer_counts_once_and_takes_no_room_by_repeating_a_sheet() {
     let mut bench = scheduled_bench();
     let sheet = bench.sheet(0, 1);
-    let id = bench.id(&sheet);
+    let id = bench.stamp(&sheet);
     let messages = [SIGHTING_SHEETS_MAX, 2, 1].map(|times| sighting(&bench, 6, &vec![id; times]));
     beat(&mut bench, &[sheet], messages.into());
     bench.wait(1);
@@ -131,7 +137,7 @@ fn a_forged_sighting_that_came_ahead_of_its_sheet_neither_counts_nor_hides_a_tru
     for (honest_peers, receipts) in [(1, 0), (2, 1)] {
         let mut bench = scheduled_bench();
         let sheet = bench.sheet(0, 1);
-        let ids = [bench.id(&sheet)];
+        let ids = [bench.stamp(&sheet)];
         let (_, forged) = sighting(&bench, 4, &ids);
         let mut messages = vec![(OperatorId(5), forged.clone()), (OperatorId(6), forged)];
         messages.extend((1..=honest_peers).map(|signer| sighting(&bench, signer, &ids)));

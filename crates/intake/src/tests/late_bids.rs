@@ -46,15 +46,14 @@ fn false_sightings(bench: &Bench, sheet: &Sheet, third: ThirdSighting) -> Vec<Sh
 
 /// These cheaters book the sheet, tell everyone that they have sighted it, and ask everyone to.
 fn smuggle(bench: &mut Bench, sheet: &Sheet, cheaters: &[usize], third: ThirdSighting) {
-    let id = bench.id(sheet);
+    let id = bench.stamp(sheet);
     let sightings = false_sightings(bench, sheet, third);
     for &cheater in cheaters {
         let me = OperatorId(cheater as u8);
         let intake = &mut bench.nodes[cheater].intake;
-        let genesis = bench.ledger.roster().genesis();
-        let index = intake.keep(CheckedSheet::from_own_disk(sheet.clone(), genesis));
+        let index = intake.plant(sheet, &bench.ledger);
         intake.keep_sightings(index, sightings.clone());
-        intake.book.push(index, intake.store.at(index));
+        intake.book.push(index, &intake.store);
         let group = fixtures::sighting(&bench.ledger, SHARD, me, &[id]).to_group();
         for peer in intake.peers(&bench.ledger) {
             intake.send(peer, IntakeMessage::Sighting(group.clone()));
@@ -176,12 +175,12 @@ fn nor_through_two_that_stay_cut_off_whatever_the_cheaters_answer() {
                 &bench.ledger,
                 SHARD,
                 OperatorId(cheater),
-                &[bench.id(&late)],
+                &[bench.stamp(&late)],
             );
             for message in [
                 IntakeMessage::Open(call),
                 IntakeMessage::Sighting(group.to_group()),
-                IntakeMessage::WantSightings(vec![bench.id(&late)]),
+                IntakeMessage::WantSightings(vec![bench.stamp(&late)]),
             ] {
                 let addressed = (OperatorId(cheater), OperatorId(honest), message);
                 bench.in_flight.push(addressed);
@@ -290,13 +289,10 @@ fn two_cheaters_cannot_keep_a_restarted_operator_from_taking_bids() {
 fn an_operator_that_has_stood_still_does_not_become_the_third_to_sight_a_late_sheet() {
     let mut bench = scheduled_bench();
     let late = bench.sheet(0, 1);
-    let inspected = late.clone().inspect(&bench.ledger).unwrap();
-    let checked = InspectedSheet::verify_all(vec![inspected], &mut bench.random);
     let intake = &mut bench.nodes[6].intake;
     let lag = Duration::from_secs(300);
     intake.set_time(Instant::default() + lag, CLOSE + lag, &bench.ledger);
-    intake.accept(checked.into_iter().flatten(), &bench.ledger);
-    bench.drive(6);
+    bench.send(&late, [6]);
     let is_sighting =
         |(_, _, message): &(_, _, IntakeMessage)| matches!(message, IntakeMessage::Sighting(_));
     assert!(!bench.in_flight.iter().any(is_sighting));

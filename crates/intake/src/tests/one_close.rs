@@ -163,7 +163,7 @@ fn a_holder_whose_list_was_wrong_is_asked_again() {
     let (mut run, first) = Run::with_a_full_shard();
     run.fill_the_other_shard();
     run.bench.restart(6, 0, Start::Rebuilding);
-    let stale = run.bench.id(&run.bench.sheet(0, 9));
+    let stale = run.bench.stamp(&run.bench.sheet(0, 9));
     for (holder, author) in (0..6).flat_map(|holder| (0..5).map(move |author| (holder, author))) {
         let page = IntakeMessage::Page {
             book: BookName {
@@ -197,7 +197,7 @@ fn a_sheet_that_a_deleted_seal_cut_off_does_not_pass_for_a_repeat() {
     run.pass(SECOND);
     let [first, second] = [1, 2].map(|version| run.save(version));
     run.pass(SECOND);
-    let start = BookPrefix::of(&[run.bench.id(&first)]);
+    let start = BookPrefix::of(&[run.bench.stamp(&first)]);
     let seal = fixtures::held_book(&run.bench.ledger, SHARD, OperatorId(0), start);
     run.bench.log(&Entry::Seal(seal));
     run.elapsed = LEAD;

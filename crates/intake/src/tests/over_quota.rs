@@ -27,7 +27,7 @@ fn report_full_book(bench: &mut Bench, cheater: u8, to: usize) {
     let sheets: Vec<_> = (0..FULL_BOOK)
         .map(|number| bench.sheet(0, first_version + number))
         .collect();
-    let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
+    let ids: Vec<_> = sheets.iter().map(|sheet| bench.stamp(sheet)).collect();
     let book = BookName {
         author: OperatorId(cheater),
         incarnation: 0,

@@ -7,7 +7,7 @@ const HOLDER: usize = 1;
 
 /// Operator 0 shows the holder a book of these sheets and seals it, but hands no sheet over.
 fn show_book(bench: &mut Bench, sheets: &[Sheet]) {
-    let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
+    let ids: Vec<_> = sheets.iter().map(|sheet| bench.stamp(sheet)).collect();
     let seal = Seal {
         shard: SHARD,
         incarnation: 0,
@@ -108,7 +108,7 @@ fn take_requests(bench: &mut Bench) -> Vec<SheetId> {
 fn before_the_close_one_author_is_asked_for_a_sheet_and_the_others_only_if_it_is_silent() {
     let mut bench = Bench::new(0);
     let sheets: Vec<_> = (1..=40).map(|version| bench.sheet(0, version)).collect();
-    let mut ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
+    let mut ids: Vec<_> = sheets.iter().map(|sheet| bench.stamp(sheet)).collect();
     for author in [0, 2, 3, 4, 5, 6].map(OperatorId) {
         ids.rotate_left(3);
         let page = IntakeMessage::Page {
@@ -159,7 +159,7 @@ fn a_peer_that_is_slow_to_hand_over_sheets_is_not_asked_for_them_all_again() {
         assert!(!wanted.is_empty());
         let answer = sheets
             .iter()
-            .filter(|sheet| wanted.contains(&bench.id(sheet)))
+            .filter(|sheet| wanted.contains(&bench.stamp(sheet)))
             .cloned()
             .collect();
         tell(&mut bench, AUTHOR, hand_over(answer));
@@ -230,12 +230,13 @@ fn a_late_sheet_is_not_booked_and_gets_a_receipt_only_if_the_log_counts_it() {
 }
 
 #[test]
-fn a_late_sheet_is_checked_as_for_a_receipt() {
+fn a_late_sheet_with_another_signature_is_not_the_one_in_the_book() {
     let mut bench = closed_holder();
-    let mut forged = bench.sheet(0, 1);
-    forged.header.bids[0].version += 1;
+    let sheet = bench.sheet(0, 1);
+    let mut forged = sheet.clone();
+    forged.signature.0[0] ^= 1;
     bench.submit(&forged, [HOLDER]);
-    show_book(&mut bench, &[forged]);
+    show_book(&mut bench, &[sheet]);
     assert!(!has_held(&bench));
 }
 

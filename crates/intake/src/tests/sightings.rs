@@ -145,7 +145,7 @@ fn a_sighting_under_a_false_signature_does_not_count() {
     let mut bench = Bench::new(0);
     let sheet = bench.sheet(0, 1);
     bench.send(&sheet, 0..2);
-    let forged = fixtures::sighting(&bench.ledger, SHARD, OperatorId(5), &[bench.id(&sheet)]);
+    let forged = fixtures::sighting(&bench.ledger, SHARD, OperatorId(5), &[bench.stamp(&sheet)]);
     let message = IntakeMessage::Sighting(forged.to_group());
     bench
         .in_flight
@@ -261,12 +261,11 @@ fn a_timely_sheet_is_saved_although_its_sightings_and_the_first_requests_for_the
 #[test]
 fn one_partys_pending_sheets_do_not_put_off_the_request_for_anothers_sightings() {
     for mut bench in both_benches() {
-        let genesis = bench.ledger.roster().genesis();
         // A real quota can be this large, but the fixture's is not.
         for version in 0..2 * ASKED_SHEETS_MAX as u64 {
-            let sheet = CheckedSheet::from_own_disk(bench.sheet(1, version), genesis);
+            let sheet = bench.sheet(1, version);
             let intake = &mut bench.nodes[0].intake;
-            let index = intake.keep(sheet);
+            let index = intake.plant(&sheet, &bench.ledger);
             intake.add_pending(index);
         }
 

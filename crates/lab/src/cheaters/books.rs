@@ -11,7 +11,7 @@ use bulkhead_protocol::{
     incarnation::Scope,
     ledger::Entry,
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
-    sheet::{Sheet, SheetId},
+    sheet::{Sheet, Stamp},
     sighting::{CheckedSighting, GroupSighting, SheetSighting, SightedSheet},
 };
 use bulkhead_worker::wire::Note;
@@ -24,7 +24,7 @@ const SHARDS_KEPT: usize = 32;
 /// A book that the operator's own node knows nothing of.
 pub struct Book {
     seal: Signed<Seal>,
-    ids: Vec<SheetId>,
+    ids: Vec<Stamp>,
     sheets: Vec<SightedSheet>,
     acks: BTreeMap<OperatorId, Signed<AvailabilityAck>>,
 }
@@ -34,7 +34,7 @@ impl Book {
         let ledger = insider.ledger.as_ref()?;
         let ids: Vec<_> = sheets
             .iter()
-            .map(|it| it.sheet.id(ledger.roster().genesis()))
+            .map(|it| it.sheet.stamp_in(ledger.roster()))
             .collect();
         let incarnation = ledger.incarnation(Scope::of(shard), insider.me);
         let moves = ledger
@@ -115,7 +115,7 @@ pub struct Books {
     pub seen: BTreeMap<Shard, Vec<Sheet>>,
     pub sealed: BTreeMap<Shard, Vec<Book>>,
     /// Our peers' sightings, by sheet and signer.
-    sightings: BTreeMap<Shard, BTreeMap<SheetId, BTreeMap<OperatorId, SheetSighting>>>,
+    sightings: BTreeMap<Shard, BTreeMap<Stamp, BTreeMap<OperatorId, SheetSighting>>>,
 }
 
 impl Books {
@@ -127,7 +127,7 @@ impl Books {
         sheet: Sheet,
     ) -> Option<SightedSheet> {
         let roster = insider.ledger.as_ref()?.roster();
-        let id = sheet.id(roster.genesis());
+        let id = sheet.stamp_in(roster);
         let of_peers = self.sightings.get(&shard).and_then(|it| it.get(&id));
         let mut sightings = of_peers.cloned().unwrap_or_default();
         let own = CheckedSighting::sign(&[id], shard, (roster, insider.me, &insider.identity.key));

@@ -88,7 +88,7 @@ fn sight(insider: &Insider, sheet: &Sheet) -> Option<()> {
     let roster = insider.ledger.as_ref()?.roster();
     let shard = sheet.header.shard;
     let signer = (roster, insider.me, &insider.identity.key);
-    let group = CheckedSighting::sign(&[sheet.id(roster.genesis())], shard, signer).to_group();
+    let group = CheckedSighting::sign(&[sheet.stamp_in(roster)], shard, signer).to_group();
     for peer in insider.peers() {
         let note = Note::Intake(shard.window, IntakeMessage::Sighting(group.clone()));
         insider.tell(peer, shard, note);

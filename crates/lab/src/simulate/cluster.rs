@@ -1,7 +1,7 @@
 //! The machines of a simulation, and the real code that boots on each.
 
 use super::{
-    bidder::Bidder, closes::CloseChecker, history::History, replaced::Replacements,
+    bidder::Bidder, closes::CloseChecker, history::History, readers::ReaderChecker, replaced::Replacements,
     scenario::Scenario, wiretap::Wiretap,
 };
 use crate::cheaters::Credulity;
@@ -37,6 +37,7 @@ pub struct Cluster {
     /// Each operator has a folder of its own in it.
     cold_store: Arc<Memory>,
     closes: CloseChecker,
+    pub(super) readers: ReaderChecker,
     keys: Vec<SecretKey>,
     /// The key and the cluster file of each operator that has got new ones.
     new_keys: Mutex<BTreeMap<OperatorId, (SecretKey, Contacts)>>,
@@ -130,6 +131,7 @@ impl Cluster {
             history,
             wiretap,
             closes,
+            readers: ReaderChecker::default(),
             replacements: Arc::default(),
             releases: Mutex::default(),
             keys,
@@ -275,6 +277,7 @@ impl Cluster {
             None => vec![
                 self.wiretap.on(Node { operator, worker }),
                 self.closes.listener(),
+                self.readers.listener(),
             ],
         };
         meddlers.extend(self.scenario.meddlers.iter().map(|make| make()));

@@ -17,6 +17,7 @@ mod history;
 mod inspection;
 mod loads;
 mod promises;
+mod readers;
 mod replaced;
 mod resharding;
 mod retuning;
@@ -272,6 +273,9 @@ async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
     );
     for exchange in &cluster.scenario.exchanges {
         let records = inspection::records(&host, contact, exchange, &ledger).await?;
+        for (record, _) in records.values() {
+            cluster.readers.check(record, &ledger)?;
+        }
         let facts = &cluster.history.facts();
         let rogues = &cluster.scenario.rogues;
         Aftermath {

@@ -35,8 +35,8 @@ impl Meddler for SightEverything {
             let signer = (ledger.roster(), insider.me, &insider.identity.key);
             for sheet in sheets {
                 let shard = sheet.header.shard;
-                let id = sheet.id(ledger.roster().genesis());
-                let group = CheckedSighting::sign(&[id], shard, signer).to_group();
+                let stamp = sheet.stamp_in(ledger.roster());
+                let group = CheckedSighting::sign(&[stamp], shard, signer).to_group();
                 let note = Note::Intake(shard.window, IntakeMessage::Sighting(group));
                 insider.tell(LAGGARD, shard, note);
             }
@@ -114,10 +114,11 @@ fn a_revoked_partys_later_sheet_is_struck_from_a_sealed_book() {
     let ledger = public.ledger().unwrap();
     let mut swapped = record.clone();
     std::mem::swap(&mut swapped.sheets[0], &mut swapped.struck_sheets[0]);
-    let first_struck = record.sheets.len() as u32;
+    let count = (record.sheets.len() + record.struck_sheets.len()) as u32;
+    let (first, first_struck) = (count, count + record.sheets.len() as u32);
     for index in swapped.books.iter_mut().flatten() {
-        if *index == 0 || *index == first_struck {
-            *index = first_struck - *index;
+        if *index == first || *index == first_struck {
+            *index = first + first_struck - *index;
         }
     }
     let mut moved = record.clone();

@@ -53,8 +53,8 @@ impl Meddler for Abet {
         {
             let signer = (ledger.roster(), insider.me, &insider.identity.key);
             let shard = sheet.header.shard;
-            let id = sheet.id(ledger.roster().genesis());
-            let group = CheckedSighting::sign(&[id], shard, signer).to_group();
+            let stamp = sheet.stamp_in(ledger.roster());
+            let group = CheckedSighting::sign(&[stamp], shard, signer).to_group();
             insider.tell(
                 LAGGARD,
                 shard,

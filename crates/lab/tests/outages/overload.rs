@@ -1,4 +1,4 @@
-//! Bidders send more sheets than the workers can take. That is no outage.
+//! Bidders send more sheets than the workers can verify. That is no outage, and costs no sheet.
 //!
 //! The workers' cores are slowed down, so that a load which the simulator can afford is too much. All
 //! times are virtual, and the same on every machine.
@@ -11,7 +11,7 @@ use futures::future::join_all;
 
 pub(super) const TENDER: &str = include_str!("../../../../examples/tender.bh");
 const CARRIERS: u32 = 60;
-/// A worker then takes about 2,000 sheets a second.
+/// A worker then verifies about 2,000 sheets a second.
 const SLOWER_BY: u32 = 20;
 /// The load ends so long before the close.
 const LAST_SHEET: f64 = 0.5;
@@ -114,6 +114,14 @@ struct Outcome {
     counts: Counts,
 }
 
+impl Outcome {
+    fn assert_overload_cost_no_sheet(&self) {
+        assert_eq!(self.refused, 0, "timely sheets were refused");
+        let is_overload = self.last_verdict > Duration::from_secs(2);
+        assert!(is_overload, "that was no overload");
+    }
+}
+
 /// The load lasts so many seconds. `fault` runs beside it.
 fn overload(
     slower_by: u32,
@@ -182,15 +190,15 @@ fn overload(
 
 /// For 4 s, 6,000 sheets come in each.
 #[test]
-fn under_overload_the_workers_go_on_at_full_speed_and_no_close_moves() {
+fn under_overload_every_sheet_counts_and_no_close_moves() {
     let outcome = overload(SLOWER_BY, 4.0, |_| 400, async |_| {});
     assert_eq!(moves(&outcome.staged), []);
-    assert!(outcome.refused > outcome.saved, "that was no overload");
-    assert!(outcome.saved > 4 * 1_600);
+    outcome.assert_overload_cost_no_sheet();
     // Each of seven operators tells six others of a sheet once.
     let Counts { sighted, wanted } = outcome.counts;
     assert!(sighted + wanted < 2 * 7 * 6 * outcome.saved);
-    assert!(outcome.last_verdict < Duration::from_secs(3));
+    // A worker verifies 2,000 in a second, and has taken them all in the first four.
+    assert!(outcome.last_verdict < Duration::from_secs(24_000 / 2_000));
 }
 
 /// A worker that took new sheets first would ask again for the sightings that wait in its own queue.
@@ -198,7 +206,7 @@ fn under_overload_the_workers_go_on_at_full_speed_and_no_close_moves() {
 fn at_six_times_their_speed_the_workers_seldom_ask_for_a_sighting_again() {
     let outcome = overload(2 * SLOWER_BY, 4.0, |_| 400, async |_| {});
     assert_eq!(moves(&outcome.staged), []);
-    assert!(outcome.saved > 4 * 800);
+    outcome.assert_overload_cost_no_sheet();
     let Counts { sighted, wanted } = outcome.counts;
     assert!(wanted < sighted / 5);
 }
@@ -232,34 +240,30 @@ fn a_small_party_loses_no_sheet_to_the_overload_of_all_others() {
         |party| if party.number == 0 { 8 } else { 266 },
         async |_| {},
     );
-    assert!(outcome.refused > outcome.saved / 4, "that was no overload");
+    outcome.assert_overload_cost_no_sheet();
     assert_eq!(outcome.saved_of_each[0], 8);
 }
 
 #[test]
-#[should_panic(expected = "timely sheets within their quotas were refused")]
 fn the_workers_take_all_that_the_quotas_allow_however_fast_it_comes() {
     let outcome = overload(SLOWER_BY, 4.0, |_| 266, async |_| {});
-    // The last eighth of them leave within a second of the close.
-    let timely = 266 * 7 / 8;
     assert!(
-        outcome.saved_of_each.iter().all(|saved| *saved >= timely),
+        outcome.saved_of_each.iter().all(|saved| *saved == 266),
         "timely sheets within their quotas were refused"
     );
 }
 
 #[test]
-fn however_starved_the_workers_are_they_save_what_they_can_and_move_no_close() {
+fn however_starved_the_workers_are_they_take_every_sheet_and_move_no_close() {
     for slower_by in [3, 4, 6].map(|times| times * SLOWER_BY) {
         let outcome = overload(slower_by, 4.0, |_| 100, async |_| {});
         assert_eq!(moves(&outcome.staged), [], "{slower_by} times slower");
-        assert!(outcome.saved as u32 > 4 * 1_200 * SLOWER_BY / slower_by);
+        outcome.assert_overload_cost_no_sheet();
     }
 }
 
-/// Finding 1468. Party 0 is honest, and 70 of its sheets leave over a second before the close.
+/// Finding 1468. Party 0 is honest.
 #[test]
-#[should_panic(expected = "many flooding bidders have made honest sheets late")]
 fn an_honest_party_loses_no_sheet_however_many_others_flood() {
     let saved = |sheets_of| overload(4 * SLOWER_BY, 4.0, sheets_of, async |_| {}).saved_of_each[0];
     let beside_one = saved(|party| match party.number {
@@ -270,14 +274,13 @@ fn an_honest_party_loses_no_sheet_however_many_others_flood() {
     assert_eq!(beside_one, 80);
     let beside_all = saved(|party| if party.number == 0 { 80 } else { 150 });
     assert!(
-        beside_all >= 70,
+        beside_all == 80,
         "many flooding bidders have made honest sheets late: {beside_all} were saved"
     );
 }
 
 /// Finding 1463. All five that are left must be heard from.
 #[test]
-#[should_panic(expected = "starved workers have moved the close")]
 fn no_close_moves_when_a_bare_quorum_is_starved() {
     for slower_by in [8, 16, 32].map(|times| times * SLOWER_BY) {
         let outcome = overload(

@@ -14,7 +14,7 @@ use bulkhead_protocol::{
     ledger::{CarriedDeployment, CarriedLedger, CarriedParty, Ledger},
     motion::Program,
     results::{Head, ShardResult},
-    sheet::{InspectedSheet, Sheet, SheetId},
+    sheet::{Sheet, SheetId, are_signed},
     sighting::{SightedSheet, are_all_sighted},
     snapshot::Image,
 };
@@ -345,7 +345,7 @@ fn open_books(
         let sheet = readdress(sheet.clone(), deployment.program.shards);
         // Sightings do not cover the party's signature, so a cheater's copy may have a false one.
         let inspected = Vec::from_iter(sheet.clone().inspect(new));
-        if matches!(InspectedSheet::verify_all(inspected, random)[..], [Ok(_)]) {
+        if are_signed(&inspected, new, random) == [true] {
             taken.insert(id);
             books
                 .entry(sheet.header.shard)

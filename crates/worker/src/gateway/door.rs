@@ -12,8 +12,12 @@
 //!
 //! There is no beat while a driver asks for none, as in the last second, or while only one party sends
 //! sheets, who may be waiting for each receipt. The door then wakes at the first packet.
+//!
+//! The door notes when it has read each sheet, and that decides whether the sheet is in time. So near a close all
+//! that can wait gives way while the door [is behind](Door::is_behind).
 
 use super::{Account, Gateway, Room, bidder};
+use crate::worker::Worker;
 use bulkhead_host::{LinkSet, Member, Receiver, Sender};
 use bulkhead_primitives::{DeploymentId, Instant, Party, Shard};
 use bulkhead_protocol::sheet::Sheet;
@@ -35,11 +39,16 @@ const LINK_BYTES_A_BEAT: usize = 64 << 10;
 const FRAME_BYTES: usize = 256;
 /// After reading so much the door lets other tasks run. It takes about a millisecond.
 const SLICE_BYTES: usize = 256 << 10;
+/// The door is behind once a pass over its links has taken so long, and stays so for the second span.
+const SLOW_PASS: Duration = Duration::from_millis(25);
+const BEHIND_TIME: Duration = Duration::from_millis(200);
 
 /// Some sheets of one shard, from their own party.
 pub struct Submission {
     pub account: Arc<Account>,
     pub sheets: Vec<Sheet>,
+    /// No sooner than their last byte.
+    pub read_at: Instant,
     pub room: Room,
 }
 
@@ -49,6 +58,8 @@ pub struct Door {
     tray: Mutex<Tray>,
     /// Has the loop think again about when to read.
     bell: Notify,
+    /// Held while a batch is on its way from the tray to the drivers.
+    handing_over: Mutex<()>,
 }
 
 /// What waits for the next batch.
@@ -69,6 +80,9 @@ struct Tray {
     other_sent: Instant,
     /// When a link last brought anything at all.
     last_heard: Instant,
+    behind_until: Instant,
+    /// Who waits for the next pass over the links to end.
+    sweeps: Vec<oneshot::Sender<()>>,
 }
 
 struct Loan {
@@ -97,7 +111,8 @@ impl Door {
     }
 
     /// Adds sheets to the next batch.
-    pub(super) fn put(&self, shard: Shard, submission: Submission, now: Instant) {
+    pub(super) fn put(&self, shard: Shard, submission: Submission) {
+        let now = submission.read_at;
         let mut tray = self.tray.lock();
         let sender = (submission.account.deployment, submission.account.party);
         if let Some((previous, sent)) = tray.latest_sender.replace((sender, now))
@@ -119,6 +134,25 @@ impl Door {
         if !tray.submissions.is_empty() {
             tray.is_wanted_empty = true;
             self.bell.notify_one();
+        }
+    }
+
+    /// Whether sheets have lately waited in their sockets for want of time.
+    pub fn is_behind(&self, now: Instant) -> bool {
+        now < self.tray.lock().behind_until
+    }
+
+    /// Ends once the drivers have what was waiting in the sockets for the beat.
+    pub async fn sweep(&self) {
+        let (done, swept) = oneshot::channel();
+        self.tray.lock().sweeps.push(done);
+        self.bell.notify_one();
+        swept.await.ok();
+    }
+
+    fn note_pass(&self, began: Instant, now: Instant) {
+        if now.since(began) >= SLOW_PASS {
+            self.tray.lock().behind_until = now + BEHIND_TIME;
         }
     }
 
@@ -153,6 +187,7 @@ impl Door {
 impl Tray {
     fn is_full(&self) -> bool {
         self.is_wanted_empty
+            || !self.sweeps.is_empty()
             || self.sheets >= TRAY_SHEETS_MAX
             || self.weight_bytes >= TRAY_BYTES_MAX
     }
@@ -197,16 +232,20 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
     loop {
         until_batch_is_due(&gateway, &mut links).await;
         let began = worker.host.now();
-        let lent = {
+        let (lent, sweeps) = {
             let mut tray = worker.door.tray.lock();
             tray.is_watched = false;
-            mem::take(&mut tray.links)
+            (mem::take(&mut tray.links), mem::take(&mut tray.sweeps))
         };
         for (receiver, loan) in lent {
             links.insert(receiver, loan);
         }
         read_links(&gateway, &mut links, &mut slice_bytes).await;
-        if hand_over(&gateway) && worker.door.tray.lock().interval(began).is_none() {
+        let has_sheets = worker.hand_over_sheets();
+        for done in sweeps {
+            done.send(()).ok();
+        }
+        if has_sheets && worker.door.tray.lock().interval(began).is_none() {
             worker.host.sleep_until(began + GATHERING).await;
         }
     }
@@ -244,9 +283,11 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
 
 async fn read_links(gateway: &Arc<Gateway>, links: &mut LinkSet<Loan>, slice_bytes: &mut usize) {
     let mut quick = bidder::QuickService::new(gateway);
+    let Worker { door, host, .. } = &*gateway.worker;
+    let began = host.now();
     let ready = links.take_ready();
     if !ready.is_empty() {
-        gateway.worker.door.tray.lock().last_heard = gateway.worker.host.now();
+        door.tray.lock().last_heard = began;
     }
     for slot in ready {
         let Some(link) = links.get(slot) else {
@@ -261,9 +302,11 @@ async fn read_links(gateway: &Arc<Gateway>, links: &mut LinkSet<Loan>, slice_byt
         *slice_bytes += FRAME_BYTES + link_bytes;
         if *slice_bytes >= SLICE_BYTES {
             *slice_bytes = 0;
-            gateway.worker.host.yield_now().await;
+            door.note_pass(began, host.now());
+            host.yield_now().await;
         }
     }
+    door.note_pass(began, host.now());
 }
 
 /// `Ready` if the link must go back to its task, with the frame that is left to serve.
@@ -292,22 +335,24 @@ fn read_link(
     Poll::Pending
 }
 
-/// Says whether there were any sheets.
-fn hand_over(gateway: &Gateway) -> bool {
-    let worker = &gateway.worker;
-    let batches = {
-        let mut tray = worker.door.tray.lock();
-        tray.sheets = 0;
-        tray.weight_bytes = 0;
-        tray.is_wanted_empty = false;
-        mem::take(&mut tray.submissions)
-    };
-    let has_sheets = !batches.is_empty();
-    for (shard, batch) in batches {
-        match worker.server(shard.window.deployment, shard.index) {
-            Some(server) => server.submit(shard.window, batch),
-            None => worker.put_off(batch),
+impl Worker {
+    /// Once this returns, every sheet that had been let in is in its driver's queue. Says whether there were any.
+    pub fn hand_over_sheets(&self) -> bool {
+        let _alone = self.door.handing_over.lock();
+        let batches = {
+            let mut tray = self.door.tray.lock();
+            tray.sheets = 0;
+            tray.weight_bytes = 0;
+            tray.is_wanted_empty = false;
+            mem::take(&mut tray.submissions)
+        };
+        let has_sheets = !batches.is_empty();
+        for (shard, batch) in batches {
+            match self.server(shard.window.deployment, shard.index) {
+                Some(server) => server.submit(shard.window, batch),
+                None => self.put_off(batch),
+            }
         }
+        has_sheets
     }
-    has_sheets
 }

@@ -240,6 +240,7 @@ impl WindowTask {
             never = self.follow_clock() => match never {},
         }
         self.backlog_is_short().await;
+        server.worker.door.sweep().await;
         self.mailbox.intake_driver.send(IntakeEvent::Close).ok();
     }
 

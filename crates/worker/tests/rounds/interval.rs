@@ -269,7 +269,6 @@ fn no_sheet_is_left_in_a_socket_at_the_close() {
 }
 
 #[test]
-#[should_panic(expected = "a sheet that came before the early close is refused")]
 fn nor_at_an_early_close() {
     long_round().run(38, async |site| {
         let mut crowd = crowd(site, CROWD, 7).await;
@@ -308,7 +307,6 @@ fn a_forgery_and_a_flood_cost_the_others_of_their_beat_nothing() {
         for version in 6_000..7_000 {
             flooder.send(&Request::Submit(vec![flooder.sheet(0, version)]));
         }
-        // Nobody else is told that the worker is busy, or this would fail.
         let (_, longest) = trickle(site, &mut crowd, 2).await;
         assert!(longest < Duration::from_millis(400));
         let refusal = forger.reply().await;
@@ -319,7 +317,6 @@ fn a_forgery_and_a_flood_cost_the_others_of_their_beat_nothing() {
                 ..
             })
         ));
-        while !matches!(flooder.reply().await.unwrap(), Reply::Busy { .. }) {}
     });
 }
 

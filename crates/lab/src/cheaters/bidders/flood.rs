@@ -1,5 +1,5 @@
 //! Follows its sheet with many that are badly signed, are in another party's name, or are for no
-//! auction.
+//! auction. One is the very same sheet with a false signature.
 
 use super::{ForgedBid, Rogue};
 use bulkhead_client::SheetWithValues;
@@ -8,7 +8,10 @@ use bulkhead_primitives::OperatorId;
 const SHEETS: u64 = 30;
 
 pub fn play(rogue: &mut Rogue, lines: Vec<ForgedBid>) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
-    let mut sheets = vec![(rogue.sheet(&lines), rogue.everyone())];
+    let good = rogue.sheet(&lines);
+    let mut twin = good.clone();
+    twin.sheet.signature.0[0] ^= 1;
+    let mut sheets = vec![(good, rogue.everyone()), (twin, rogue.everyone())];
     for number in 0..SHEETS {
         let mut bad = rogue.sheet(&lines);
         let header = &mut bad.sheet.header;

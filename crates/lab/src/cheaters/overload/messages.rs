@@ -258,7 +258,7 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
             let ids = seen
                 .sheets
                 .iter()
-                .map(|sheet| sheet.id(ledger.roster().genesis()));
+                .map(|sheet| sheet.stamp_in(ledger.roster()));
             note(IntakeMessage::WantSheets(
                 ids.rev().cycle().take(SHEETS_KEPT).collect(),
             ))
@@ -317,7 +317,7 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
     // this goes in the last window too.
     if kind == 0 || kind == 5 {
         let sheets = seen.sheets.iter().rev().cycle().take(SHEETS_KEPT);
-        let ids = sheets.map(|sheet| sheet.id(ledger.roster().genesis()));
+        let ids = sheets.map(|sheet| sheet.stamp_in(ledger.roster()));
         let request = note(IntakeMessage::WantSightings(ids.collect()));
         frames.extend(copies(&request, NOTES_A_VOLLEY / 2));
     }

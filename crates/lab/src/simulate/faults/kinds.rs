@@ -42,10 +42,12 @@ pub enum Fault {
     FlippedBit,
     /// The administrators change a deployment's number of shards.
     Resharding,
+    /// Machines are so short of cores that a few sheets overload them.
+    Starvation,
 }
 
 impl Fault {
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::Crash,
         Self::PowerCut,
         Self::Death,
@@ -69,6 +71,7 @@ impl Fault {
         Self::HalfRemoval,
         Self::FlippedBit,
         Self::Resharding,
+        Self::Starvation,
     ];
 
     /// No simulation with a lower seed draws it.
@@ -81,6 +84,7 @@ impl Fault {
             Self::Retuning => 3_500_000,
             Self::Resharding => 9_700_000,
             Self::FailedSync | Self::HalfRemoval | Self::FlippedBit => 6_000_000,
+            Self::Starvation => 300_000_000,
             _ => 0,
         }
     }

@@ -242,6 +242,13 @@ impl<'a> FaultInjector<'a> {
                 )
                 .await;
             }
+            Fault::Starvation => {
+                let factor = pick(&[30, 100, 300], random);
+                let usual = u32::from(self.cluster.scenario.charges_for_work);
+                let starve = |it: &Machine| it.slow_down(factor);
+                self.hold(fault, &machines, span, starve, |it| it.slow_down(usual))
+                    .await;
+            }
             Fault::ClockJump => return self.jump_clocks(&victims, span, random).await,
             Fault::Slowness | Fault::Storm => {
                 let slow = LinkConditions {
@@ -302,7 +309,7 @@ impl<'a> FaultInjector<'a> {
         let spares_bidders = matches!(fault, Fault::Death | Fault::OldDisk);
         let operators = match (fault, random.random_range(0..6)) {
             (Fault::PowerCut, _)
-            | (Fault::Storm | Fault::FailedSync | Fault::HalfRemoval, 0..3) => committee.size(),
+            | (Fault::Storm | Fault::Starvation | Fault::FailedSync | Fault::HalfRemoval, 0..3) => committee.size(),
             (Fault::Partition, _) => random.random_range(1..=committee.size() / 2),
             (_, 0) if !spares_bidders => {
                 let bidder = self.cluster.bidders.lock().choose(random).cloned();

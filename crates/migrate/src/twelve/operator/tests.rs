@@ -11,7 +11,7 @@ use bulkhead_cold_store::{CONTENTS, ColdSeries, Contents, Retention, real};
 use bulkhead_control::message::Published;
 use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Signed, Window, codec};
-use bulkhead_protocol::{genesis, operator::Operator, record::Record, sheet::InspectedSheet};
+use bulkhead_protocol::{genesis, operator::Operator, record::Record, sheet::are_signed};
 use bytes::Bytes;
 use std::{
     fs,
@@ -247,8 +247,8 @@ fn every_saved_sheet_keeps_its_id_and_is_still_taken() {
         })
         .unwrap();
     }
-    let held = InspectedSheet::verify_all(held, &mut rand::rng());
-    let held = Vec::from_iter(held.into_iter().map(|it| it.ok().unwrap().id()));
+    assert!(!are_signed(&held, &ledger, &mut rand::rng()).contains(&false));
+    let held = Vec::from_iter(held.iter().map(|it| it.id()));
 
     let mut open = 0;
     for home in [

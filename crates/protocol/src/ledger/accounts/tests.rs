@@ -12,7 +12,7 @@ use crate::{
     ledger::{Entry, Snapshot},
     motion::Schedule,
     registry::Lookup,
-    sheet::{InspectedSheet, Sheet},
+    sheet::{Sheet, are_signed},
     versions::{Grants, HighestGrants, Reserving},
 };
 use bulkhead_mpc_core::PadOwner;
@@ -307,8 +307,8 @@ fn open_rounds_keep_the_old_key_and_its_pads_but_their_outputs_are_for_the_new()
             let header = header(shard, party(0), 1);
             let bits = Bytes::from_static(b"bits");
             let sheet = Sheet::sign(header, bits, ledger.roster().genesis(), key);
-            let sheets = vec![sheet.inspect(&ledger).unwrap()];
-            InspectedSheet::verify_all(sheets, &mut rand::rng())[0].is_ok()
+            let sheets = [sheet.inspect(&ledger).unwrap()];
+            are_signed(&sheets, &ledger, &mut rand::rng())[0]
         };
         assert_eq!(keys.each_ref().map(is_taken), signs);
         assert_eq!(ledger.wants_party_seals(shard, party(0)), signs[0]);

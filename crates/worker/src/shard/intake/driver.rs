@@ -8,8 +8,9 @@
 //!
 //! Under overload it finishes what it has begun. The peers' sightings have their share of its time
 //! however many bidders send new sheets, and heartbeats, seals, acks and appeals wait behind no sheets.
+//! Bidders' signatures get the time that is left, and at least a share unless the close is upon us.
 
-use super::stopwatch::Stopwatch;
+use super::{batch_size::BatchSize, stopwatch::Stopwatch};
 use crate::{
     Error,
     gateway::{Account, Room, Submission},
@@ -25,7 +26,7 @@ use bulkhead_host::{
     DiskError, FairQueue, Host, Journal, Rng, Share, Spool, Spooled, backend::Sleep,
 };
 use bulkhead_intake::{
-    Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, IntakeMessage, Lane, Start,
+    Arrival, Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, IntakeMessage, Lane, Start,
 };
 use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Signed, codec};
 use bulkhead_protocol::{
@@ -53,9 +54,8 @@ const CROWDED_INTERVALS: [Duration; 3] = [
     Duration::from_millis(50),
 ];
 const CROWDED_TIME: Duration = Duration::from_millis(500);
-/// After the close only so many more sheets are checked, in case a peer's book has them. A longer
-/// backlog would hold up the seals, and what is wanted of it can be fetched.
-const LATE_SHEETS_MAX: usize = 4096;
+/// For so long before the close, no signature is verified while sheets wait to be read or taken.
+const LAST_DASH: Duration = Duration::from_secs(3);
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
@@ -63,6 +63,10 @@ pub enum IntakeEvent {
     Sheets(Vec<Submission>),
     /// The driver's own: it is the turn of the backlog's next batch.
     Batch,
+    /// The same for the signatures that wait.
+    Verify,
+    /// Its own too: every sheet that was read before this moment has come as `Sheets`.
+    HandedOver(Instant),
     MySheets(Arc<Account>, Option<SheetId>, Room),
     Appeal(Arc<Account>, Box<Appeal>, Room),
     /// This worker's answer to a party's appeal.
@@ -94,6 +98,7 @@ pub enum IntakeEvent {
 enum Sender {
     Own,
     Backlog,
+    Signatures,
     Peer(OperatorId, Lane),
     Bidder(Party, Lane),
 }
@@ -101,7 +106,7 @@ enum Sender {
 impl Sender {
     fn share(&self) -> Share {
         match self {
-            Self::Own | Self::Peer(..) => Share::One,
+            Self::Own | Self::Signatures | Self::Peer(..) => Share::One,
             // It stands for all bidders, whom two peers that flood must not push aside.
             Self::Backlog => Share::Large,
             Self::Bidder(..) => Share::Crowd,
@@ -118,6 +123,7 @@ impl IntakeEvent {
             }
             Self::Peer(operator, message, _) => Sender::Peer(*operator, message.lane()),
             Self::Batch => Sender::Backlog,
+            Self::Verify => Sender::Signatures,
             _ => Sender::Own,
         }
     }
@@ -189,6 +195,15 @@ impl Tick {
     }
 }
 
+/// Taking what was read before the close, for which our last word waits.
+enum Drain {
+    Idle,
+    /// An [`IntakeEvent::HandedOver`] is on its way.
+    Begun,
+    /// The backlog has all that was read before that moment. Later sheets wait here.
+    Until(Instant, Vec<Submission>),
+}
+
 struct IntakeDriver {
     live: WindowTask,
     intake: Intake,
@@ -197,8 +212,11 @@ struct IntakeDriver {
     backlog: Backlog,
     /// Whether an [`IntakeEvent::Batch`] waits for its turn.
     is_batch_queued: bool,
+    is_verify_queued: bool,
+    batch_size: BatchSize,
+    verify_size: BatchSize,
+    drain: Drain,
     crowded_until: Instant,
-    late_sheets: usize,
     stopwatch: Stopwatch,
     /// Those whose latest records wait for the next commit.
     estates: Vec<(Estate, oneshot::Sender<Estate>)>,
@@ -223,6 +241,7 @@ pub async fn run(
     let mut beat = worker.door.wish(pace.interval());
     let mut tick = Tick::next(&worker.host, pace);
     loop {
+        driver.drain();
         journal_state = match journal_state {
             JournalState::Idle(journal) if driver.finished && driver.backlog.is_empty() => {
                 driver.carry_out();
@@ -248,6 +267,10 @@ pub async fn run(
         if !is_behind && !driver.is_batch_queued && !driver.backlog.is_empty() {
             driver.is_batch_queued = true;
             events.push(IntakeEvent::Batch);
+        }
+        if !driver.is_verify_queued && driver.has_time_to_verify(is_behind) {
+            driver.is_verify_queued = true;
+            events.push(IntakeEvent::Verify);
         }
         let synced = async {
             match &mut journal_state {
@@ -314,6 +337,7 @@ impl IntakeDriver {
         })?;
         intake.set_granting(live.server.granting());
         intake.set_time(host.now(), host.wall_clock(), &view.ledger);
+        intake.set_offered_until(Instant::LONG_AGO, &view.ledger);
         Ok(Self {
             live,
             intake,
@@ -321,8 +345,11 @@ impl IntakeDriver {
             random: host.rng(),
             backlog: Backlog::default(),
             is_batch_queued: false,
+            is_verify_queued: false,
+            batch_size: BatchSize::default(),
+            verify_size: BatchSize::default(),
+            drain: Drain::Idle,
             crowded_until: Instant::LONG_AGO,
-            late_sheets: 0,
             stopwatch: Stopwatch::default(),
             estates: Vec::new(),
             handed_over: 0,
@@ -364,6 +391,46 @@ impl IntakeDriver {
         pace.interval().max(fitting.unwrap_or_default())
     }
 
+    fn drain(&mut self) {
+        let worker = &self.live.server.worker;
+        if matches!(self.drain, Drain::Until(..)) {
+            // Or a flood could put off the seals, and so give cheaters time to choose.
+            self.backlog.drop_floods();
+        }
+        if self.backlog.is_empty()
+            && let Drain::Until(moment, later) = &mut self.drain
+        {
+            self.intake.set_offered_until(*moment, &self.view.ledger);
+            for submission in later.drain(..) {
+                self.backlog.add(submission, worker.host.now());
+            }
+            self.drain = Drain::Idle;
+        }
+        if matches!(self.drain, Drain::Idle) && self.intake.awaits_offers() {
+            self.drain = Drain::Begun;
+            let marker = IntakeEvent::HandedOver(worker.host.now());
+            worker.hand_over_sheets();
+            self.live.mailbox.intake_driver.send(marker).ok();
+        }
+    }
+
+    /// `is_behind` is whether the peers' sightings wait.
+    fn has_time_to_verify(&self, is_behind: bool) -> bool {
+        if self.intake.unverified() == 0 {
+            return false;
+        }
+        if self.intake.is_closed() {
+            // Until then cheaters can choose among sheets, so the seals come first.
+            return self.intake.is_full(&self.view.ledger);
+        }
+        let worker = &self.live.server.worker;
+        let window = self.live.window;
+        let close = self.view.deployment(window.deployment).close_of(window);
+        let is_pressed =
+            is_behind || !self.backlog.is_empty() || worker.door.is_behind(worker.host.now());
+        !is_pressed || close.since(worker.host.wall_clock()) > LAST_DASH
+    }
+
     fn tick(&mut self) {
         let now = self.live.server.worker.host.now();
         if self.backlog.is_overdue(now, self.intake.pace().tick() / 2) {
@@ -381,17 +448,28 @@ impl IntakeDriver {
                 self.stopwatch.arrived(&self.live.server, &batch);
                 let now = self.live.server.worker.host.now();
                 for submission in batch {
-                    self.backlog.add(submission, now);
+                    match &mut self.drain {
+                        Drain::Until(_, later) => later.push(submission),
+                        _ => self.backlog.add(submission, now),
+                    }
                 }
+            }
+            IntakeEvent::HandedOver(moment) => self.drain = Drain::Until(moment, Vec::new()),
+            IntakeEvent::Verify => {
+                self.is_verify_queued = false;
+                let host = &self.live.server.worker.host;
+                let began = host.now();
+                let sheets = (self.intake).verify(self.verify_size.get(), ledger, &mut self.random);
+                self.verify_size.note(sheets, host.now().since(began));
             }
             IntakeEvent::Batch => {
                 self.is_batch_queued = false;
                 let host = self.live.server.worker.host.clone();
                 let began = host.now();
-                let batch = self.backlog.next_batch(began);
+                let batch = self.backlog.next_batch(self.batch_size.get(), began);
                 let sheets = batch.len();
                 self.take_batch(batch);
-                self.backlog.note_pace(sheets, host.now().since(began));
+                self.batch_size.note(sheets, host.now().since(began));
             }
             IntakeEvent::MySheets(account, after, _room) => self.send_own_sheets(&account, after),
             IntakeEvent::Appeal(account, appeal, _room) => {
@@ -435,14 +513,19 @@ impl IntakeDriver {
         }
     }
 
-    fn send_own_sheets(&self, account: &Account, after: Option<SheetId>) {
+    fn send_own_sheets(&mut self, account: &Account, after: Option<SheetId>) {
         // Until it has recovered, the intake may lack sheets that it has given receipts for.
         if self.intake.is_recovering() {
             return;
         }
-        let own = self.intake.sheets_of(account.party);
-        account.charge(SHEET_SEARCH_BYTES * own.len());
-        match crate::shard::records::record::page_of(own, after) {
+        account.charge(SHEET_SEARCH_BYTES * self.intake.count_of(account.party));
+        let sheets_max = self.verify_size.get();
+        let ledger = &self.view.ledger;
+        // A bidder stops reading at a false signature. It asks again if it gets no answer.
+        let Some(own) = (self.intake).signed_sheets_of(account.party, sheets_max, ledger, &mut self.random) else {
+            return;
+        };
+        match crate::shard::records::record::page_of(own.into_iter(), after) {
             Ok((sheets, is_last)) => account.tell(&Reply::MySheets {
                 shard: self.live.server.shard(self.live.window),
                 after,
@@ -455,16 +538,16 @@ impl IntakeDriver {
         }
     }
 
-    fn take_batch(&mut self, batch: Vec<Sheet>) {
+    fn take_batch(&mut self, batch: Vec<(Sheet, Instant)>) {
         let worker = &self.live.server.worker;
         let ledger = &self.view.ledger;
         let mut inspected = Vec::new();
         let mut refused = BTreeMap::<_, Vec<_>>::new();
-        for sheet in batch {
+        for (sheet, read_at) in batch {
             let party = sheet.header.party;
             let (id, reason) = match sheet.inspect_or_name(ledger) {
                 Ok(sheet) => {
-                    inspected.push(sheet);
+                    inspected.push(Arrival { sheet, read_at });
                     continue;
                 }
                 // Its verdict will come from the archive.
@@ -476,22 +559,8 @@ impl IntakeDriver {
         for ((party, reason), sheets) in refused {
             self.tell(party, &Reply::Refused { sheets, reason });
         }
-        if !self.intake.is_closed() {
-            self.late_sheets = 0;
-        } else if self.late_sheets < LATE_SHEETS_MAX {
-            self.late_sheets += inspected.len();
-        } else {
-            // They get their verdicts all the same.
-            self.intake.offer(inspected, ledger);
-            return;
-        }
-        let taken = self
-            .intake
-            .take_beat(inspected, Vec::new(), ledger, &mut self.random);
-        worker.counters.lock().sheets_taken += taken.sheets as u64;
-        for forger in taken.forgers {
-            self.backlog.drop_sheets_of(forger);
-        }
+        let taken = self.intake.offer(inspected, ledger, &mut self.random);
+        worker.counters.lock().sheets_taken += taken as u64;
     }
 
     /// Starts the next group commit that has anything to write.

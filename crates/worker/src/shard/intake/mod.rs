@@ -2,6 +2,7 @@
 
 pub mod appeals;
 mod backlog;
+mod batch_size;
 pub mod driver;
 pub mod grant_journal;
 pub mod grant_recovery;

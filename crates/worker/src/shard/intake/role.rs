@@ -57,6 +57,7 @@ impl ShardServer {
                 account,
                 sheets,
                 room,
+                ..
             } in batch
             {
                 let ids = sheets.iter().map(|sheet| sheet.id(genesis)).collect();

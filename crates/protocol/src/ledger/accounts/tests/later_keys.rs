@@ -21,10 +21,8 @@ fn check(ledger: &Ledger, named: &str, signer: &str) -> Result<(), Refusal> {
     header.name_later_key(&bytes(named));
     let bits = Bytes::from_static(b"bits");
     let sheet = Sheet::sign(header, bits, ledger.roster().genesis(), &key(signer));
-    let sheets = vec![sheet.inspect(ledger)?];
-    InspectedSheet::verify_all(sheets, &mut rand::rng())
-        .remove(0)
-        .map(drop)
+    let is_signed = are_signed(&[sheet.inspect(ledger)?], ledger, &mut rand::rng())[0];
+    is_signed.then_some(()).ok_or(Refusal::BadSignature)
 }
 
 #[test]

@@ -4,7 +4,7 @@ use crate::{
     ledger::{Entry, Ledger},
     motion::{Change, Schedule},
     results::Head,
-    sheet::{Header, InspectedSheet, Refusal},
+    sheet::{Header, Refusal, are_signed},
 };
 use bulkhead_mpc_core::Seeds;
 use bulkhead_primitives::{Committee, Digest, OperatorId, Window};
@@ -75,7 +75,10 @@ fn the_old_clusters_signatures_count_only_for_the_rounds_that_are_kept() {
             epoch,
             ..header(window(2).shard(0), party(0), 1)
         };
-        let verify = |it| InspectedSheet::verify_all(vec![it], &mut rand::rng()).remove(0);
+        let verify = |it| match are_signed(&[it], &new, &mut rand::rng())[0] {
+            true => Ok(()),
+            false => Err(Refusal::BadSignature),
+        };
         let mut listed = new.clone();
         let list = Change::List {
             deployment: 0,
