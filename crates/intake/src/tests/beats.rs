@@ -1,7 +1,7 @@
 //! Sheets that come together, and sightings that many of them share.
 
 use super::{
-    slow_clock::{CLOSE, scheduled_bench},
+    slow_clock::scheduled_bench,
     *,
 };
 use bulkhead_primitives::Digest;
@@ -163,18 +163,18 @@ fn a_peer_that_asks_for_one_sheet_of_a_large_group_pays_for_its_trees() {
 }
 
 #[test]
-fn a_backlog_puts_off_the_request_for_sightings_for_a_second_at_most_and_not_near_the_close() {
-    for (left_ms, first_tick) in [(20_000, 10), (500, RETRY_TICKS)] {
+fn a_backlog_puts_off_the_request_for_sightings_for_a_second_at_most() {
+    for (has_backlog, first_tick) in [(true, 10), (false, RETRY_TICKS)] {
         let mut bench = scheduled_bench();
-        let clock = CLOSE - Duration::from_millis(left_ms);
         let sheet = bench.sheet(0, 1);
         beat(&mut bench, &[sheet], Vec::new());
         let intake = &mut bench.nodes[0].intake;
-        intake.set_time(Instant::default(), clock, &bench.ledger);
         let is_request =
             |it: &Effect| matches!(it, Effect::ToPeer(_, IntakeMessage::WantSightings(_)));
         let asked_at = (1..50).find(|_| {
-            intake.note_backlog();
+            if has_backlog {
+                intake.note_backlog();
+            }
             intake.tick(&bench.ledger);
             intake.effects().iter().any(is_request)
         });

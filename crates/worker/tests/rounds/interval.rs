@@ -301,7 +301,7 @@ fn a_forgery_and_a_flood_cost_the_others_of_their_beat_nothing() {
         let mut forged = forger.sheet(0, 2);
         forged.signature.0[0] ^= 1;
         forger.send(&Request::Submit(vec![forged]));
-        let mut flooder = crowd.remove(0).remove(0);
+        let flooder = crowd.remove(0).remove(0);
         let sheets = (2..6_000).map(|version| flooder.sheet(0, version));
         flooder.send(&Request::Submit(sheets.collect()));
         for version in 6_000..7_000 {

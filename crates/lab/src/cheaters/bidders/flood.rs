@@ -9,7 +9,11 @@ const SHEETS: u64 = 30;
 
 pub fn play(rogue: &mut Rogue, lines: Vec<ForgedBid>) -> Vec<(SheetWithValues, Vec<OperatorId>)> {
     let good = rogue.sheet(&lines);
-    let mut twin = good.clone();
+    let mut twin = SheetWithValues {
+        sheet: good.sheet.clone(),
+        values: good.values.clone(),
+        ..good
+    };
     twin.sheet.signature.0[0] ^= 1;
     let mut sheets = vec![(good, rogue.everyone()), (twin, rogue.everyone())];
     for number in 0..SHEETS {

@@ -5,30 +5,31 @@
 
 use std::time::Duration;
 
-const SHEETS_MIN: usize = 8;
 const SHEETS_MAX: usize = 1024;
 const TIME_MAX: Duration = Duration::from_millis(50);
 
-pub struct BatchSize(usize);
-
-impl Default for BatchSize {
-    fn default() -> Self {
-        Self(SHEETS_MAX / 4)
-    }
+pub struct BatchSize {
+    sheets: usize,
+    sheets_min: usize,
 }
 
 impl BatchSize {
+    pub fn at_least(sheets: usize) -> Self {
+        Self {
+            sheets,
+            sheets_min: sheets,
+        }
+    }
+
     pub fn get(&self) -> usize {
-        self.0
+        self.sheets
     }
 
     /// A batch of so many sheets has taken so long.
     pub fn note(&mut self, sheets: usize, time: Duration) {
-        // The time of a small batch is mostly what any batch costs, or a wait for the core.
-        if sheets < self.0 / 2 {
-            return;
-        }
         let fitting = (sheets as f64 * TIME_MAX.div_duration_f64(time)) as usize;
-        self.0 = fitting.min(2 * self.0).clamp(SHEETS_MIN, SHEETS_MAX);
+        // Only a size that has been tried is doubled.
+        let tried = self.sheets.max(2 * sheets);
+        self.sheets = fitting.min(tried).clamp(self.sheets_min, SHEETS_MAX);
     }
 }

@@ -54,6 +54,9 @@ const CROWDED_INTERVALS: [Duration; 3] = [
     Duration::from_millis(50),
 ];
 const CROWDED_TIME: Duration = Duration::from_millis(500);
+/// Every operator verifies a signature for each batch, which costs as much as to take dozens of sheets.
+const BATCH_SHEETS_MIN: usize = 128;
+const VERIFY_SHEETS_MIN: usize = 8;
 /// For so long before the close, no signature is verified while sheets wait to be read or taken.
 const LAST_DASH: Duration = Duration::from_secs(3);
 /// What a party is charged for each sheet that we look through to find its own.
@@ -346,8 +349,8 @@ impl IntakeDriver {
             backlog: Backlog::default(),
             is_batch_queued: false,
             is_verify_queued: false,
-            batch_size: BatchSize::default(),
-            verify_size: BatchSize::default(),
+            batch_size: BatchSize::at_least(BATCH_SHEETS_MIN),
+            verify_size: BatchSize::at_least(VERIFY_SHEETS_MIN),
             drain: Drain::Idle,
             crowded_until: Instant::LONG_AGO,
             stopwatch: Stopwatch::default(),
@@ -433,7 +436,8 @@ impl IntakeDriver {
 
     fn tick(&mut self) {
         let now = self.live.server.worker.host.now();
-        if self.backlog.is_overdue(now, self.intake.pace().tick() / 2) {
+        let is_overdue = self.backlog.is_overdue(now, self.intake.pace().tick() / 2);
+        if is_overdue || self.intake.unverified() > 2 * self.verify_size.get() {
             self.intake.note_backlog();
         }
         self.intake.tick(&self.view.ledger);
@@ -519,7 +523,7 @@ impl IntakeDriver {
             return;
         }
         account.charge(SHEET_SEARCH_BYTES * self.intake.count_of(account.party));
-        let sheets_max = self.verify_size.get();
+        let sheets_max = self.verify_size.get().max(BATCH_SHEETS_MIN);
         let ledger = &self.view.ledger;
         // A bidder stops reading at a false signature. It asks again if it gets no answer.
         let Some(own) = (self.intake).signed_sheets_of(account.party, sheets_max, ledger, &mut self.random) else {
