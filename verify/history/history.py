@@ -420,11 +420,7 @@ def heads_are_signed(run):
 
 @rule
 def every_sheet_is_settled(run):
-    """A sheet in the agreed set gets its five receipts. The sender of any other is told, by three operators. Only a
-    sheet that never left its client needs no operator's word."""
-    never_left = {event["sheet"] for event in run.events["held"]} - {event["sheet"] for event in run.events["released"]}
-    for event in run.events["resent"] + run.events["receipt"] + run.events["refusal"]:
-        never_left.difference_update(event["sheets"])
+    """A sheet in the agreed set gets its five receipts. The sender of any other is told, by three operators."""
     yield from (f"sheet {name} is agreed, and nobody sent it" for name in run.agreed.keys() - run.bids.keys())
     for name, sheet in run.sheets.items():
         if name in run.agreed and (sheet.refused or not sheet.saved):
@@ -434,7 +430,7 @@ def every_sheet_is_settled(run):
         if sheet.refused:
             reason = sheet.refused["reason"]
             refusers = {refusal["operator"] for refusal in sheet.refusals if refusal["reason"] == reason}
-            if len(refusers) < SOME_HONEST and name not in never_left:
+            if len(refusers) < SOME_HONEST:
                 yield f"sheet {name} was given up as {reason} on the word of fewer than three"
             if reason != "Late":
                 yield f"sheet {name}, which is well formed, was refused as {reason}"
