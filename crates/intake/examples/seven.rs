@@ -146,7 +146,9 @@ impl Cluster {
                 intake.receive(from, message, ledger, &mut self.random);
             }
         });
-        meter.time("verify", || intake.verify(usize::MAX, ledger, &mut self.random));
+        meter.time("verify", || {
+            while intake.verify(usize::MAX, ledger, &mut self.random) > 0 {}
+        });
         if number.is_multiple_of(2) {
             meter.time("tick", || intake.tick(ledger));
         }

@@ -673,7 +673,8 @@ impl Intake {
         }
         let claims = evidence.iter().map(|(id, it, _)| (*id, it.as_slice()));
         // Otherwise cheaters could put in a sheet that was made after the close.
-        let are_sighted = sighting::are_all_sighted(claims, self.seat.shard, ledger.roster(), random);
+        let are_sighted =
+            sighting::are_all_sighted(claims, self.seat.shard, ledger.roster(), random);
         if !are_sighted || are_signed(&named_by_id, ledger, random).contains(&false) {
             peer.has_forged = true;
             return;

@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The sheets of one turn share a receipt and a packet.
 const TURN_SHEETS: usize = 16;
+const BATCH_TURNS_MIN: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Signatures {
@@ -71,6 +72,8 @@ impl Signatures {
     }
 
     fn next_batch(&mut self, sheets_max: usize) -> Vec<u32> {
+        // A few parties that flood must not make everybody wait for long batches.
+        let sheets_max = sheets_max.min(TURN_SHEETS * self.queues.len().max(BATCH_TURNS_MIN));
         let mut batch = Vec::new();
         let is_for_forgers = self.turns.is_empty();
         while batch.len() < sheets_max {
@@ -178,7 +181,11 @@ impl Intake {
             }
         }
         for (party, ids) in forged {
-            tracing::info!(path = "false-signature", sheets = ids.len(), "a party has sent sheets that it has not signed");
+            tracing::info!(
+                path = "false-signature",
+                sheets = ids.len(),
+                "a party has sent sheets that it has not signed"
+            );
             self.refuse(party, ids, Refusal::BadSignature);
         }
         if self.is_receipting() {

@@ -307,11 +307,13 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
 
 /// Flushes, jitter and the wires within a site add up to a fraction of a hop.
 const FIVE_HOPS: f64 = 5.5;
+/// A seal waits for the last words if its author has read a sheet that is not yet sighted.
+const SIX_HOPS: f64 = FIVE_HOPS + 1.0;
 
 #[test]
-fn five_hops_and_no_fetch_while_bidders_race_the_close() {
+fn six_hops_and_no_fetch_while_bidders_race_the_close() {
     let count = count("nobody faulty", HOP, 1, Trouble::None);
-    assert!(count.hops < FIVE_HOPS);
+    assert!(count.hops < SIX_HOPS);
     assert_eq!(count.fetches, 0);
 }
 
@@ -334,17 +336,17 @@ fn all_shards_are_fixed_by_one_block() {
 
 #[test]
 fn two_dead_leaders_add_nothing() {
-    assert!(count("dead", HOP, 1, Trouble::Killed(Duration::from_secs(1))).hops < FIVE_HOPS);
+    assert!(count("dead", HOP, 1, Trouble::Killed(Duration::from_secs(1))).hops < SIX_HOPS);
 }
 
 #[test]
 fn two_slow_leaders_add_nothing() {
-    assert!(count("slow", HOP, 1, Trouble::Slow).hops < FIVE_HOPS);
+    assert!(count("slow", HOP, 1, Trouble::Slow).hops < SIX_HOPS);
 }
 
 #[test]
 fn two_liars_add_nothing() {
-    assert!(count("lying", HOP, 1, Trouble::Cheating(Cheat::Lie)).hops < FIVE_HOPS);
+    assert!(count("lying", HOP, 1, Trouble::Cheating(Cheat::Lie)).hops < SIX_HOPS);
 }
 
 /// The seals that rest on those holds are refused, and must go through the log again.
@@ -372,21 +374,21 @@ fn a_second_leader_that_is_silent_too_adds_two_more() {
         Trouble::Killed(Duration::ZERO),
     );
     for count in [stalling, without_power, killed] {
-        assert!((FIVE_HOPS..11.5).contains(&count.hops));
+        assert!((SIX_HOPS..12.5).contains(&count.hops));
     }
 }
 
 #[test]
 fn a_second_leader_that_votes_until_its_turn_adds_three_more() {
     let hops = count("two stall in turn", HOP, 1, Trouble::StallingInTurn).hops;
-    assert!((FIVE_HOPS..13.0).contains(&hops));
+    assert!((SIX_HOPS..14.0).contains(&hops));
 }
 
 #[test]
 fn timeouts_follow_a_slow_network() {
     let near = count("30 ms a hop", HOP, 1, Trouble::None);
     let far = count("1 s a hop", Duration::from_secs(1), 1, Trouble::None);
-    assert!(far.hops < FIVE_HOPS);
+    assert!(far.hops < SIX_HOPS);
     assert!(far.views <= near.views + 7);
 }
 

@@ -303,7 +303,8 @@ pub fn sighted_by(
     signers: impl IntoIterator<Item = u8>,
 ) -> SightedSheet {
     let stamp = sheet.stamp_in(ledger.roster());
-    let sign = |signer| sighting(ledger, sheet.header.shard, OperatorId(signer), &[stamp]).of_sheet(0);
+    let sign =
+        |signer| sighting(ledger, sheet.header.shard, OperatorId(signer), &[stamp]).of_sheet(0);
     let sightings = signers.into_iter().map(sign).collect();
     SightedSheet { sheet, sightings }
 }

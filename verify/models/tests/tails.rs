@@ -301,7 +301,9 @@ impl Model for Tails {
                 Step::Restart(worker),
             ]);
             for sheet in [SIGNED, FORGED] {
-                steps.extend([Step::Read, Step::Take, Step::GiveReceipt].map(|it| it(worker, sheet)));
+                steps.extend(
+                    [Step::Read, Step::Take, Step::GiveReceipt].map(|it| it(worker, sheet)),
+                );
             }
             steps.extend((0..=BOTH).map(|book| Step::Agree(Some((worker, book)))));
         }

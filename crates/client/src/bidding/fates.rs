@@ -189,7 +189,8 @@ impl Fates {
         for (position, pending) in &self.pending {
             let window = pending.sheet.window();
             if is_wanted(window) && pending.lacks(operator) {
-                self.resends.note_sent((window, operator), *position, context);
+                self.resends
+                    .note_sent((window, operator), *position, context);
                 positions.push(*position);
             }
         }

@@ -247,10 +247,7 @@ impl Resends {
         let mut earliest = Instant::NEVER;
         for ((_, operator), line) in &mut self.lines {
             let clock = self.pace.clock(*operator, context);
-            all.push((
-                *operator,
-                line.take_due(&is_pending, clock),
-            ));
+            all.push((*operator, line.take_due(&is_pending, clock)));
             let dues = line.due.values().chain(&line.probe_due);
             earliest = dues.copied().fold(earliest, Instant::min);
         }

@@ -1,9 +1,6 @@
 //! Sheets that come together, and sightings that many of them share.
 
-use super::{
-    slow_clock::scheduled_bench,
-    *,
-};
+use super::{slow_clock::scheduled_bench, *};
 use bulkhead_primitives::Digest;
 use bulkhead_protocol::sighting::are_all_sighted;
 use rand::seq::SliceRandom;

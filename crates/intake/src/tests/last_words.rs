@@ -71,7 +71,12 @@ fn what_was_read_before_the_close_counts_and_what_was_read_after_it_does_not() {
     let (timely, late) = (bench.sheet(0, 1), bench.sheet(1, 1));
     let_cheaters_seal(&mut bench);
     for operator in HONEST {
-        offer(&mut bench, operator, &timely, LEAD - Duration::from_micros(1));
+        offer(
+            &mut bench,
+            operator,
+            &timely,
+            LEAD - Duration::from_micros(1),
+        );
         offer(&mut bench, operator, &late, LEAD);
         finish_offers(&mut bench, operator);
         bench.deliver();
@@ -184,7 +189,10 @@ fn words_and_denials_from_before_a_move_deny_nothing() {
         }
         intake.sealing.has_sealed()
     };
-    assert_eq!([hear(0, false), hear(0, true), hear(1, true)], [false, false, true]);
+    assert_eq!(
+        [hear(0, false), hear(0, true), hear(1, true)],
+        [false, false, true]
+    );
 }
 
 /// None of the three can seal until a fourth has closed.

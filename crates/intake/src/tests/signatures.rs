@@ -95,7 +95,8 @@ fn a_sheet_that_was_taken_under_its_id_counts_once_beside_its_stamp() {
     let mut bench = scheduled_bench();
     let sheets = [bench.sheet(0, 1), bench.sheet(1, 1)];
     let carried = |sheet: &Sheet| {
-        let sign = |it| fixtures::sighting(&bench.ledger, SHARD, OperatorId(it), &[bench.id(sheet)]);
+        let sign =
+            |it| fixtures::sighting(&bench.ledger, SHARD, OperatorId(it), &[bench.id(sheet)]);
         SightedSheet {
             sheet: sheet.clone(),
             sightings: [0, 1, 2].map(|it| sign(it).of_sheet(0)).into(),
@@ -109,6 +110,9 @@ fn a_sheet_that_was_taken_under_its_id_counts_once_beside_its_stamp() {
     bench.deliver();
     assert!(bench.is_saved(&sheets[0]));
     bench.close(0..7);
-    assert_eq!(bench.agreed(), sheets.each_ref().map(|it| bench.id(it)).into());
+    assert_eq!(
+        bench.agreed(),
+        sheets.each_ref().map(|it| bench.id(it)).into()
+    );
     assert!(bench.nodes.iter().all(|it| it.intake.sheets().len() == 3));
 }

@@ -15,7 +15,12 @@ fn moves(insider: &Insider, window: Window) -> u64 {
 }
 
 impl Meddler for Deny {
-    fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         let Message::Note(Note::Intake(window, note)) = &message else {
             return vec![message];
         };

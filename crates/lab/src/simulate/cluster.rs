@@ -1,8 +1,8 @@
 //! The machines of a simulation, and the real code that boots on each.
 
 use super::{
-    bidder::Bidder, closes::CloseChecker, history::History, readers::ReaderChecker, replaced::Replacements,
-    scenario::Scenario, wiretap::Wiretap,
+    bidder::Bidder, closes::CloseChecker, history::History, readers::ReaderChecker,
+    replaced::Replacements, scenario::Scenario, wiretap::Wiretap,
 };
 use crate::cheaters::Credulity;
 use crate::intercept::{Identity, Interceptor};

@@ -1,7 +1,7 @@
 //! The promise that a sheet counts if a quorum of honest workers has taken it in time, saved or not.
 //!
 //! A worker has taken a sheet if it sights it unasked. It is held to that if the same process says its last word
-//! after the window's last move, and has no successor when the window is agreed.
+//! after the window's last move, is the first of its operator to do so, and has no successor when the window is agreed.
 
 use crate::intercept::{Insider, Meddler, Message, TappedLink};
 use anyhow::{Result, ensure};
@@ -27,8 +27,8 @@ pub struct ReaderChecker(Arc<Mutex<Seen>>);
 
 #[derive(Default)]
 struct Seen {
-    /// What each process had taken at its last word, by the count of moves that it named.
-    taken: BTreeMap<(Shard, OperatorId, Incarnation, u64), BTreeSet<Stamp>>,
+    /// By the count of moves, each operator's first last word: its incarnation, and what it had taken.
+    taken: BTreeMap<(Shard, OperatorId, u64), (Incarnation, BTreeSet<Stamp>)>,
     /// Each operator's incarnation when the shard's window was agreed.
     last_incarnations: BTreeMap<(Shard, OperatorId), Incarnation>,
 }
@@ -59,8 +59,9 @@ impl ReaderChecker {
         let moves = record.seals.first().map_or(0, |it| it.statement.moves);
         let mut readers = BTreeMap::<Stamp, usize>::new();
         for operator in committee.operators() {
-            let incarnation = seen.last_incarnations.get(&(shard, operator));
-            let taken = incarnation.and_then(|it| seen.taken.get(&(shard, operator, *it, moves)));
+            let last = seen.last_incarnations.get(&(shard, operator));
+            let first = seen.taken.get(&(shard, operator, moves));
+            let taken = first.filter(|(it, _)| Some(it) == last).map(|(_, it)| it);
             for stamp in taken.into_iter().flatten() {
                 *readers.entry(*stamp).or_default() += 1;
             }
@@ -70,7 +71,12 @@ impl ReaderChecker {
             tracing::info!(path = "quorum-had-read", sheets = readers.len());
         }
         let stamp_of = |sheet: &Sheet| sheet.stamp_in(ledger.roster());
-        for stamp in record.sheets.iter().chain(&record.struck_sheets).map(stamp_of) {
+        for stamp in record
+            .sheets
+            .iter()
+            .chain(&record.struck_sheets)
+            .map(stamp_of)
+        {
             readers.remove(&stamp);
         }
         ensure!(
@@ -114,18 +120,28 @@ impl Listener {
                     return None;
                 }
                 let sharding = ledger.deployment(window.deployment)?.sharding(window.round);
-                let is_signed_for = |it: &Shard| group.check(*it, insider.me, ledger.roster()).is_some();
+                let is_signed_for =
+                    |it: &Shard| group.check(*it, insider.me, ledger.roster()).is_some();
                 let shard = sharding.shards_of(*window).find(is_signed_for)?;
                 let unasked = group.ids.iter().filter(|it| !self.asked_about.contains(it));
                 self.taken.entry(shard).or_default().extend(unasked);
             }
             Message::Note(Note::Intake(window, IntakeMessage::LastWord(word))) => {
                 // A word does not say which of the process's shards it is for.
-                let of_window = self.taken.iter().filter(|(it, _)| it.window == *window);
-                for (shard, taken) in of_window {
-                    if ledger.incarnation(Scope::of(*shard), insider.me) == word.incarnation {
-                        let key = (*shard, insider.me, word.incarnation, word.moves);
-                        self.checker.0.lock().taken.insert(key, taken.clone());
+                let sharding = ledger.deployment(window.deployment)?.sharding(window.round);
+                for shard in sharding.shards_of(*window) {
+                    let mut seen = self.checker.0.lock();
+                    let key = (shard, insider.me, word.moves);
+                    let is_its =
+                        ledger.incarnation(Scope::of(shard), insider.me) == word.incarnation;
+                    let taken = self.taken.get(&shard).filter(|_| is_its);
+                    // Another shard's word stands for an empty one, until a process that has taken sheets speaks.
+                    let (incarnation, first) = seen
+                        .taken
+                        .entry(key)
+                        .or_insert((word.incarnation, BTreeSet::new()));
+                    if *incarnation == word.incarnation {
+                        first.extend(taken.into_iter().flatten());
                     }
                 }
             }
@@ -143,7 +159,12 @@ impl Meddler for Listener {
         vec![message]
     }
 
-    fn outgoing(&mut self, insider: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
         self.hear(insider, &message);
         vec![message]
     }

@@ -143,7 +143,10 @@ impl Door {
     }
 
     /// Ends once the drivers have what was waiting in the sockets for the beat.
-    pub async fn sweep(&self) {
+    pub async fn sweep(&self, now: Instant) {
+        if self.tray.lock().interval(now).is_none() {
+            return;
+        }
         let (done, swept) = oneshot::channel();
         self.tray.lock().sweeps.push(done);
         self.bell.notify_one();

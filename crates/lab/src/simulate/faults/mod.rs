@@ -309,7 +309,9 @@ impl<'a> FaultInjector<'a> {
         let spares_bidders = matches!(fault, Fault::Death | Fault::OldDisk);
         let operators = match (fault, random.random_range(0..6)) {
             (Fault::PowerCut, _)
-            | (Fault::Storm | Fault::Starvation | Fault::FailedSync | Fault::HalfRemoval, 0..3) => committee.size(),
+            | (Fault::Storm | Fault::Starvation | Fault::FailedSync | Fault::HalfRemoval, 0..3) => {
+                committee.size()
+            }
             (Fault::Partition, _) => random.random_range(1..=committee.size() / 2),
             (_, 0) if !spares_bidders => {
                 let bidder = self.cluster.bidders.lock().choose(random).cloned();

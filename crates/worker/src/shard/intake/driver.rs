@@ -26,7 +26,8 @@ use bulkhead_host::{
     DiskError, FairQueue, Host, Journal, Rng, Share, Spool, Spooled, backend::Sleep,
 };
 use bulkhead_intake::{
-    Arrival, Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, IntakeMessage, Lane, Start,
+    Arrival, Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, IntakeMessage, Lane,
+    Start,
 };
 use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Signed, codec};
 use bulkhead_protocol::{
@@ -526,7 +527,9 @@ impl IntakeDriver {
         let sheets_max = self.verify_size.get().max(BATCH_SHEETS_MIN);
         let ledger = &self.view.ledger;
         // A bidder stops reading at a false signature. It asks again if it gets no answer.
-        let Some(own) = (self.intake).signed_sheets_of(account.party, sheets_max, ledger, &mut self.random) else {
+        let Some(own) =
+            (self.intake).signed_sheets_of(account.party, sheets_max, ledger, &mut self.random)
+        else {
             return;
         };
         match crate::shard::records::record::page_of(own.into_iter(), after) {
