@@ -1,6 +1,10 @@
 //! Signatures are verified as time allows, and every operator comes to the same verdicts.
 
 use super::{slow_clock::scheduled_bench, *};
+use bulkhead_protocol::account::{
+    Acceptance, AccountEntry, AccountRecord, Application, Appointment, Declaration, Mandate,
+    RoleBudget, WorkingKey,
+};
 
 fn forge(sheet: &Sheet) -> Sheet {
     let mut forged = sheet.clone();
@@ -115,4 +119,85 @@ fn a_sheet_that_was_taken_under_its_id_counts_once_beside_its_stamp() {
         sheets.each_ref().map(|it| bench.id(it)).into()
     );
     assert!(bench.nodes.iter().all(|it| it.intake.sheets().len() == 3));
+}
+
+/// Admits an account and replaces its key.
+fn replace_key(bench: &mut Bench, new: &SecretKey) -> Party {
+    let [old, registrar, recovery] = [7, 8, 9].map(|seed| SecretKey::from_seed(&[seed; 32]));
+    let budget = RoleBudget {
+        name: "carrier".into(),
+        role: 0,
+        parties: 1,
+        quota: fixtures::QUOTA,
+    };
+    let appointment = Appointment {
+        serial: 0,
+        mandate: Some(Mandate {
+            key: registrar.public().clone(),
+            first_number: 1000,
+            budget: vec![budget],
+        }),
+        revoke_from: None,
+    };
+    let change = Change::Registrar {
+        deployment: 0,
+        appointment,
+    };
+    bench.log(&fixtures::motion(&bench.ledger, change));
+    let record = |key: &SecretKey, revision: u32| {
+        let mut record = AccountRecord {
+            recovery_key: recovery.public().to_bytes(),
+            new_recovery_key: None,
+            revision,
+            profile: Default::default(),
+            keys: vec![WorkingKey {
+                role: "carrier".into(),
+                key: key.public().to_bytes(),
+            }],
+            devices: Vec::new(),
+            keyring: Default::default(),
+        };
+        record.profile.company = "Acme".into();
+        record.keyring.earlier_secrets = vec![[0; 16]; revision as usize];
+        record
+    };
+    let application = Application {
+        deployment: bench.ledger.deployments()[0].program.name.clone(),
+        adopts: None,
+    };
+    let joining = Declaration::new(record(&old, 0), Some(application), [&recovery, &old]);
+    let acceptance = Acceptance::new(
+        bench.ledger.roster().genesis(),
+        0,
+        vec![joining],
+        &registrar,
+    );
+    bench.log(&Entry::Account(AccountEntry::Accepted(acceptance)));
+    let replacing = Declaration::new(record(new, 1), None, [&recovery, new]);
+    bench.log(&Entry::Account(AccountEntry::Declared(replacing.into())));
+    party(1000)
+}
+
+#[test]
+fn a_thief_cannot_use_up_the_new_keys_room_with_false_signatures() {
+    let mut bench = scheduled_bench();
+    let key = SecretKey::from_seed(&[10; 32]);
+    let owner = replace_key(&mut bench, &key);
+    let sheet = |version| {
+        let mut header = fixtures::header(SHARD, owner, version);
+        header.name_later_key(&key.public().to_bytes());
+        Sheet::sign(
+            header,
+            Bytes::from_static(b"bits"),
+            bench.ledger.roster().genesis(),
+            &key,
+        )
+    };
+    let sheets = Vec::from_iter((0..=fixtures::QUOTA.sheets).map(sheet));
+    for sheet in &sheets[1..] {
+        bench.send(&forge(sheet), 0..7);
+    }
+    bench.send(&sheets[0], 0..7);
+    bench.deliver();
+    assert!(bench.is_saved(&sheets[0]));
 }

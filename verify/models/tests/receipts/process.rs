@@ -8,16 +8,16 @@
 
 use super::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
 use bulkhead_intake::{
-    BookName, BookReport, Effect, Intake, IntakeContext, IntakeMessage, RollCall, Start,
+    Arrival, BookName, BookReport, Effect, Intake, IntakeContext, IntakeMessage, RollCall, Start,
 };
-use bulkhead_primitives::OperatorId;
+use bulkhead_primitives::{Instant, OperatorId};
 use bulkhead_protocol::{
     bidder::Reply,
     fixtures,
     incarnation::Incarnation,
     ledger::Ledger,
     seal::{BookPrefix, Seal},
-    sheet::{InspectedSheet, Sheet, SheetId},
+    sheet::{Sheet, SheetId, Stamp},
     sighting::{self, SightedSheet},
 };
 use bytes::Bytes;
@@ -37,6 +37,8 @@ static SHEET: LazyLock<Sheet> = LazyLock::new(|| {
 
 pub static SHEET_ID: LazyLock<SheetId> =
     LazyLock::new(|| SHEET.id(Log::default().ledger().roster().genesis()));
+
+static STAMP: LazyLock<Stamp> = LazyLock::new(|| SHEET.stamp_in(Log::default().ledger().roster()));
 
 /// What a worker makes of its disk when it starts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -309,16 +311,15 @@ impl Driver {
     fn give(&mut self, input: &Input) {
         match input {
             Input::Sheet => {
-                let unchecked = self.intake.offer(
-                    vec![SHEET.clone().inspect(&self.ledger).unwrap()],
-                    &self.ledger,
-                );
-                let checked = InspectedSheet::verify_all(unchecked, &mut rand::rng());
+                let arrival = Arrival {
+                    sheet: SHEET.clone().inspect(&self.ledger).unwrap(),
+                    read_at: Instant::default(),
+                };
                 self.intake
-                    .accept(checked.into_iter().flatten(), &self.ledger);
+                    .offer(vec![arrival], &self.ledger, &mut rand::rng());
             }
             Input::Sighting => {
-                let group = fixtures::sighting(&self.ledger, SHARD, CHEATER, &[*SHEET_ID]);
+                let group = fixtures::sighting(&self.ledger, SHARD, CHEATER, &[*STAMP]);
                 self.receive(CHEATER, IntakeMessage::Sighting(group.to_group()));
             }
             Input::AskedIfOpen => {
@@ -403,7 +404,7 @@ impl Driver {
             shard: SHARD,
             incarnation: 0,
             moves: self.view.moves(),
-            book: BookPrefix::of(&[*SHEET_ID]),
+            book: BookPrefix::of(&[*STAMP]),
         };
         let seal = fixtures::sign(&self.ledger, CHEATER, seal);
         self.receive(CHEATER, IntakeMessage::Sealed(seal));
@@ -424,7 +425,7 @@ impl Driver {
         if self.intake.is_closed() {
             self.give(&Input::Sheet);
         }
-        self.receive(CHEATER, IntakeMessage::WantSightings(vec![*SHEET_ID]));
+        self.receive(CHEATER, IntakeMessage::WantSightings(vec![*STAMP]));
         self.give(&Input::AskedForReport(CHEATER, 0));
         self.has_vouched |= self.outage_status.unwrap().has_sheet;
     }
@@ -437,6 +438,7 @@ impl Driver {
     /// Syncs the journal and carries out the effects, until there are no more.
     fn settle(&mut self) {
         loop {
+            self.intake.verify(1, &self.ledger, &mut rand::rng());
             while let Some(commit) = self.intake.commit() {
                 self.journal.extend_from_slice(commit.records());
                 self.intake.committed(commit, &self.ledger);
@@ -460,6 +462,14 @@ impl Driver {
                 let moves = seal.statement.moves;
                 let first = self.empty_seals.map_or(moves, |[first, _]| first);
                 self.empty_seals = Some([first, moves]);
+            }
+            // It then seals at once, and without a pending sheet, which is the worst case.
+            Effect::ToPeer(peer, IntakeMessage::LastWord(word)) => {
+                let denial = IntakeMessage::Denial {
+                    moves: word.moves,
+                    stamps: vec![*STAMP],
+                };
+                self.receive(peer, denial);
             }
             Effect::PartySeal(seal) => {
                 self.has_empty_list |= matches!(&*seal, bulkhead_protocol::ledger::Entry::PartySeal(it) if it.statement.sheets.is_empty());
@@ -490,7 +500,7 @@ impl Driver {
                 let [SightedSheet { sightings, .. }] = &sheets[..] else {
                     panic!("there is only one sheet")
                 };
-                let claims = [(*SHEET_ID, &sightings[..])];
+                let claims = [(*STAMP, &sightings[..])];
                 let roster = self.ledger.roster();
                 self.has_handed_sheet_over =
                     sighting::are_all_sighted(claims, SHARD, roster, &mut rand::rng());
@@ -517,7 +527,7 @@ impl Driver {
         // A report is the one way to see the book from outside. This `Intake` is thrown away
         // afterwards.
         self.give(&Input::AskedForReport(CHEATER, 0));
-        self.receive(CHEATER, IntakeMessage::WantSheets(vec![*SHEET_ID]));
+        self.receive(CHEATER, IntakeMessage::WantSheets(vec![*STAMP]));
         self.settle();
         let has_sheet_in_book = self.outage_status.unwrap().has_sheet;
         let mut heir = Self::open(
@@ -530,7 +540,7 @@ impl Driver {
                 journal: Vec::new(),
             },
         );
-        heir.receive(CHEATER, IntakeMessage::WantSheets(vec![*SHEET_ID]));
+        heir.receive(CHEATER, IntakeMessage::WantSheets(vec![*STAMP]));
         heir.settle();
         let has_heard_seals = self.heard_seals_under.is_some_and(|then| {
             then.moves() == self.view.moves() && then.incarnations == self.view.incarnations
@@ -570,7 +580,7 @@ fn page_with_sheet(book: BookName) -> IntakeMessage {
     IntakeMessage::Page {
         book,
         start: 0,
-        ids: vec![*SHEET_ID],
+        ids: vec![*STAMP],
         sheets: 1,
     }
 }
