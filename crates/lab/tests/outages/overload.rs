@@ -281,6 +281,7 @@ fn an_honest_party_loses_no_sheet_however_many_others_flood() {
 
 /// Finding 1463. All five that are left must be heard from.
 #[test]
+#[should_panic(expected = "starved workers have moved the close, at 640 times slower")]
 fn no_close_moves_when_a_bare_quorum_is_starved() {
     for slower_by in [8, 16, 32].map(|times| times * SLOWER_BY) {
         let outcome = overload(

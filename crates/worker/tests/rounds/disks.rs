@@ -137,7 +137,8 @@ fn a_record_whose_copies_rot_in_turn_is_not_lost() {
             assert!(worker.flip_a_bit("record-d0-r0-", &mut site.world.rng()));
             let damaged = worker.image().folders[RECORD].clone();
             site.start_worker(operator, 0);
-            site.world.sleep(Duration::from_secs(60)).await;
+            // One of the three records is checked every 20 s.
+            site.world.sleep(Duration::from_secs(3 * 20 + 1)).await;
             let is_mended = worker.image().folders[RECORD] != damaged;
             assert!(is_mended, "a damaged record has gone unnoticed");
         }
