@@ -24,6 +24,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
+from sampling import LOG_FILTER, SAMPLE_S, Meter, in_sessions, interface_towards, processor, read_proc, steps_in
+
 Json = dict[str, Any]
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -36,8 +38,8 @@ TRAFFIC = {
 SCALED = ("auctions", "carriers", "shippers")
 # A party has seven links and three journals, and `bulkhead load` keeps an eighth of its files for other things.
 FILES_A_PARTY = 12
-SAMPLE_S = 2
-TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
+# `usage` looks at samples that are this far apart.
+USAGE_S = 2
 
 
 class Machine:
@@ -83,13 +85,6 @@ class Machine:
         self.launch(name, [sys.executable, "-B", __file__, step, self.site, self.host, "--disks", self.home.parent.parent, *more])
 
 
-def read_proc(number: int | None, file: str) -> str:
-    try:
-        return Path(f"/proc/{number}/{file}").read_text()
-    except OSError:
-        return ""
-
-
 def prepare(args: Namespace) -> None:
     free = iter(args.hosts)
     counts = [args.workers] * (OPERATORS - args.dead) + [1] * args.dead
@@ -106,6 +101,8 @@ def prepare(args: Namespace) -> None:
         shutil.rmtree(site)
     site.mkdir(parents=True)
     shutil.copy(args.program, site / "bulkhead")
+    if args.lying:
+        shutil.copy(args.program.with_name("bulkhead-lab"), site)
     shutil.copy(args.rule, site / "lane.bh")
     operators = [word for hosts in workers for word in ("--operator", ",".join(hosts))]
     configure = [site / "bulkhead", "configure", site / "files", "--port", str(args.port), "--memory", args.memory, *operators]
@@ -119,7 +116,8 @@ def prepare(args: Namespace) -> None:
         nodes.setdefault(control, []).append({"operator": operator, "worker": None})
         for worker, host in enumerate(hosts):
             nodes.setdefault(host, []).append({"operator": operator, "worker": worker})
-    (site / "plan.json").write_text(json.dumps({"workers": args.workers, "nodes": nodes, "players": players}))
+    faults = {"dead": list(range(OPERATORS - args.dead, OPERATORS)), "lying": list(range(OPERATORS - args.lying, OPERATORS))}
+    (site / "plan.json").write_text(json.dumps({"workers": args.workers, "nodes": nodes, "players": players, **faults}))
     for operator, (control, hosts) in enumerate(zip(controls, workers, strict=True)):
         print(f"operator {operator}: workers {hosts[0]} to {hosts[-1]}, control {control}")
     print(f"load: {players[0]} to {players[-1]}")
@@ -131,33 +129,37 @@ def start(machine: Machine, args: Namespace) -> None:
     shutil.copytree(machine.site / "files", machine.home / "files")
     for key in machine.home.rglob("*.key"):
         key.chmod(0o600)
-    environment = {"BULKHEAD_LOG": "info", **os.environ}
+    environment = {"BULKHEAD_LOG": LOG_FILTER, **os.environ}
     for node in machine.nodes:
         config = ["--config", str(machine.home / f"files/operator-{node['operator']}/operator.toml")]
         index = [] if node["worker"] is None else ["--index", str(node["worker"])]
         subprocess.run([machine.site / "bulkhead", "folder", *config, *index], check=True, stdout=subprocess.DEVNULL)
+        program, fault = ("bulkhead-lab", ["--fault", "lie"]) if node["operator"] in machine.plan["lying"] else ("bulkhead", [])
         if node["worker"] is None:
-            machine.launch("node-control", [machine.site / "bulkhead", "control", *config], environment)
+            machine.launch("node-control", [machine.site / program, "control", *config, *fault], environment)
         else:
-            machine.launch(f"node-worker-{node['worker']}", [machine.site / "bulkhead", "worker", *config, *index], environment)
+            machine.launch(f"node-worker-{node['worker']}", [machine.site / program, "worker", *config, *index, *fault], environment)
     machine.run_self("sampler", "sample")
+    if any(node["operator"] in machine.plan["dead"] and node["worker"] is not None for node in machine.nodes):
+        machine.run_self("killer", "die-once-deployed")
+
+
+def die_once_deployed(machine: Machine, args: Namespace) -> None:
+    """The ceremony needs every operator, so one that is to be dead stays until it has been given a shard."""
+    while not any("bulkhead_worker::shard" in line for line in machine.log("node-worker-0")):
+        time.sleep(0.2)
+    machine.end("node-*")
 
 
 def sample(machine: Machine, args: Namespace) -> None:
-    """Prints the time, our processes' CPU-seconds and the whole machine's, and our memory in MiB."""
-    cpu_s = {}
+    """Prints a `Sample` on each line."""
+    other = next(host for host in [*machine.plan["nodes"], *machine.plan["players"]] if host != machine.host)
+    meter = Meter(interface_towards(other))
     while True:
-        resident_mib = 0
-        for name, number in (machine.processes("node-*") | machine.processes("load-*")).items():
-            fields = read_proc(number, "stat").rpartition(")")[2].split()
-            # A process that has ended keeps its last figure.
-            if fields:
-                cpu_s[name] = (int(fields[11]) + int(fields[12])) / TICKS_A_SECOND
-                resident_mib += int(fields[21]) * resource.getpagesize() >> 20
-        user, nice, system, _idle, _waiting, hard, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
-        busy_s = (user + nice + system + hard + soft) / TICKS_A_SECOND
-        print(json.dumps([round(time.time(), 1), round(sum(cpu_s.values()), 2), busy_s, resident_mib]), flush=True)
-        time.sleep(SAMPLE_S)
+        processes = in_sessions((machine.processes("node-*") | machine.processes("load-*")).values())
+        for _ in range(round(USAGE_S / SAMPLE_S)):
+            print(json.dumps(meter.sample(processes), separators=(",", ":")), flush=True)
+            time.sleep(SAMPLE_S)
 
 
 def play(machine: Machine, args: Namespace) -> None:
@@ -248,7 +250,10 @@ def report(machine: Machine, args: Namespace) -> None:
         "host": machine.host,
         "nodes": machine.nodes,
         "ended": [name for name, number in nodes.items() if not number],
+        "processor": processor(),
+        "cores": len(os.sched_getaffinity(0)),
         "samples": samples,
+        "workers": {name: steps_in(machine.log(name)) for name in machine.processes("node-worker-*")},
         "slices": [json.loads(file.read_text()) for file in sorted(machine.home.glob("slice-*.json"))],
         "logs": {name: digest_of(machine.log(name), args.lines) for name in nodes | loads},
     }
@@ -279,23 +284,34 @@ def stop(machine: Machine, args: Namespace) -> None:
     shutil.rmtree(machine.home, ignore_errors=True)
 
 
-def merge(args: Namespace) -> None:
-    site = args.site.resolve()
-    plan = json.loads((site / "plan.json").read_text())
+def reports_in(folder: Path, site: Path) -> dict[str, Json]:
+    """What `report` wrote, by host."""
     found = {}
-    for file in args.folder.rglob(f"{site.name}-*.json.gz"):
+    for file in folder.rglob(f"{site.name}-*.json.gz"):
         machine = json.loads(gzip.decompress(file.read_bytes()))
         if file.name == f"{site.name}-{machine['host']}.json.gz":
             found[machine["host"]] = machine
-    players = [found[host] for host in plan["players"] if host in found]
-    operators = [found[host] for host in plan["nodes"] if host in found]
+    return found
+
+
+def check_results(site: Path, players: list[Json]) -> Json | None:
+    """The whole load's report, unless a slice is missing or a result is wrong."""
     with tempfile.TemporaryDirectory() as folder:
         for index, part in enumerate(part for player in players for part in player["slices"]):
             Path(folder, f"{index}.json").write_text(json.dumps(part))
         merged = subprocess.run([site / "bulkhead", "merge", *Path(folder).iterdir()], stdout=subprocess.PIPE, check=False)
-    if merged.returncode != 0:
+    return json.loads(merged.stdout) if merged.returncode == 0 else None
+
+
+def merge(args: Namespace) -> None:
+    site = args.site.resolve()
+    plan = json.loads((site / "plan.json").read_text())
+    found = reports_in(args.folder, site)
+    players = [found[host] for host in plan["players"] if host in found]
+    operators = [found[host] for host in plan["nodes"] if host in found]
+    whole = check_results(site, players)
+    if whole is None:
         sys.exit("not every result is known to be right")
-    whole = json.loads(merged.stdout)
 
     # From the start of the bidding to the last result, so that admissions and handshakes do not count.
     steps = players[0]["steps"]
@@ -320,7 +336,7 @@ def usage(machines: list[Json], first: float, last: float) -> Json:
     """What some machines spent between two times. `busiest_cores` is the most that one machine's processes used between two samples."""
     own, whole, busiest, memory = [], [], [], []
     for machine in machines:
-        samples = [sample for sample in machine["samples"] if first - SAMPLE_S <= sample[0] <= last + SAMPLE_S]
+        samples = [sample for sample in machine["samples"][:: round(USAGE_S / SAMPLE_S)] if first - USAGE_S <= sample[0] <= last + USAGE_S]
         own.append(samples[-1][1] - samples[0][1])
         whole.append(samples[-1][2] - samples[0][2])
         busiest.append(max((later[1] - earlier[1]) / (later[0] - earlier[0]) for earlier, later in itertools.pairwise(samples)))
@@ -361,7 +377,9 @@ def parser() -> argparse.ArgumentParser:
     added.add_argument("site", type=Path)
     added.add_argument("hosts", nargs="+", metavar="HOST", help="each operator's workers in turn, then any control nodes, then the load")
     added.add_argument("--workers", type=int, required=True, help="for each operator, one to a host")
-    added.add_argument("--dead", type=int, default=0, help="so many operators, the last ones, get one host each. Stop those once the cluster is founded")
+    fault = added.add_mutually_exclusive_group()
+    fault.add_argument("--dead", type=int, default=0, help="so many operators, the last ones, get one host each, and die once the rule is deployed")
+    fault.add_argument("--lying", type=int, default=0, help="so many operators, the last ones, lie. It needs `bulkhead-lab` beside the program")
     added.add_argument("--control-apart", action="store_true", help="give each control node a host, and not its first worker's")
     added.add_argument("--program", type=Path, default=ROOT / "target/release/bulkhead")
     added.add_argument("--rule", type=Path, default=ROOT / "examples/lane.bh", help="lane.bh, of the program's release")
@@ -395,6 +413,7 @@ def parser() -> argparse.ArgumentParser:
     # The script starts these itself.
     on_hosts(sample)
     on_hosts(watch)
+    on_hosts(die_once_deployed)
     on_hosts(kill_later).add_argument("--at", type=float)
     return top
 

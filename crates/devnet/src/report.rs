@@ -66,6 +66,9 @@ pub struct Figures {
     pub receipt: Waits,
     /// One sample for each auction, at its slowest recipient.
     pub close_to_result: Waits,
+    /// One sample for each party and stage.
+    #[serde(default)]
+    pub close_to_party: Waits,
     /// The furthest that any client was told that a close had moved.
     pub close_moved_us: u64,
     /// Samples at an even pace, from each process that played parties.
@@ -81,6 +84,7 @@ impl Figures {
         self.auctions += other.auctions;
         self.receipt.add(&other.receipt);
         self.close_to_result.add(&other.close_to_result);
+        self.close_to_party.add(&other.close_to_party);
         self.lag.add(&other.lag);
         self.close_moved_us = self.close_moved_us.max(other.close_moved_us);
     }

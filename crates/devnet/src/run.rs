@@ -232,7 +232,7 @@ impl Run {
                     fs::remove_dir_all(folder)?;
                 }
             }
-            for file in ["results.jsonl", "report.json"] {
+            for file in ["results.jsonl", "report.json", "waits.json"] {
                 fs::remove_file(self.out.join(file)).ok();
             }
         }
@@ -412,6 +412,7 @@ impl Run {
         )?;
         agreed.write(&self.out.join("agreed"))?;
         record.write(&self.out.join("record"), &self.engine)?;
+        write("waits.json", serde_json::to_string(&figures)? + "\n")?;
         write("report.json", serde_json::to_string_pretty(&report)? + "\n")?;
         Ok(Finished {
             report,

@@ -50,7 +50,7 @@ mod triple_block;
 pub mod wire;
 
 pub use leftovers::Leftovers;
-pub use stream::Stream;
+pub use stream::{Stream, Waited};
 pub use wire::FRAME_BYTES_MAX;
 
 use bulkhead_host::{Host, Spool, Task};

@@ -20,6 +20,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 /// One of a shard's streams of batches. It computes between its awaits, so run it as a heavy task.
@@ -36,10 +37,18 @@ pub struct Stream {
     corrections: BTreeMap<Template, (u32, Arc<Corrections>)>,
     and_gates: u64,
     exchanges: u64,
+    waited: Waited,
     random: RandomBits,
     pads: Arc<PadCache>,
     carry_read: Option<Arc<CarryPads>>,
     carry_write: CarryPads,
+}
+
+/// How long a stream has waited, and for what. Each wait ends when the stream has a thread again.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Waited {
+    pub for_peers: Duration,
+    pub for_triples: Duration,
 }
 
 /// A block, and how many of its groups of gates are taken. It only ever moves on, so no mask serves
@@ -122,12 +131,17 @@ impl Stream {
             corrections: BTreeMap::new(),
             and_gates: 0,
             exchanges: 0,
+            waited: Waited::default(),
             random: seeds.random_bits(shard.window),
             pads,
             carry_read,
             carry_write: seeds.carry_pads(shard.window),
             shared,
         }
+    }
+
+    pub fn number(&self) -> u8 {
+        self.number
     }
 
     /// How many triples it has used, counting every lane of every word. An AND uses one.
@@ -138,6 +152,10 @@ impl Stream {
     /// How many layers and openings it has waited for, one after another.
     pub fn exchanges(&self) -> u64 {
         self.exchanges
+    }
+
+    pub fn waited(&self) -> Waited {
+        self.waited
     }
 
     /// Where it has got to in the stock, for the templates that it has used.
@@ -214,7 +232,10 @@ impl Stream {
                 stream: self.number,
                 template: name.template,
             };
+            let host = &self.shared.context.host;
+            let start = host.now();
             let corrections = self.shared.take_corrections(series, name.index).await;
+            self.waited.for_triples += host.now().since(start);
             self.corrections
                 .insert(name.template, (name.index, corrections));
         }
@@ -317,7 +338,9 @@ impl Stream {
                 }
             }
             channel.exchange.lock().wait(context);
+            let start = context.host.now();
             channel.arrived.notified().await;
+            self.waited.for_peers += context.host.now().since(start);
         }
     }
 }

@@ -32,11 +32,15 @@ pub struct Claim {
 }
 
 /// All claims on one window share one.
-struct Awaited(Arc<Notify>);
+struct Awaited {
+    window: Window,
+    served: Arc<Notify>,
+}
 
 impl Drop for Awaited {
     fn drop(&mut self) {
-        self.0.notify_waiters();
+        tracing::debug!(window = %self.window, "answered");
+        self.served.notify_waiters();
     }
 }
 
@@ -45,7 +49,8 @@ impl Precedence {
         let mut windows = self.windows.lock();
         let known = windows.get(&window).and_then(Weak::upgrade);
         let awaited = known.unwrap_or_else(|| {
-            let awaited = Arc::new(Awaited(self.served.clone()));
+            let served = self.served.clone();
+            let awaited = Arc::new(Awaited { window, served });
             windows.retain(|_, awaited| awaited.strong_count() > 0);
             windows.insert(window, Arc::downgrade(&awaited));
             awaited

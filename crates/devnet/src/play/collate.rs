@@ -91,6 +91,7 @@ pub(super) fn collate(engine: &Engine, played: CrowdRound) -> Result<PlayedRound
         let first = &results[0].published;
         let mut views: BTreeMap<AuctionId, Vec<(&Hearing, &Opened)>> = BTreeMap::new();
         for hearing in results {
+            figures.close_to_party.note(hearing.at.since(*close), 1);
             let head = &hearing.published.head.statement;
             ensure!(
                 *head == first.head.statement,

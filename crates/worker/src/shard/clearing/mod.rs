@@ -489,6 +489,8 @@ async fn evaluate(
         largest_bytes,
         batch_bytes,
     );
+    let sent_bytes = host.sent_bytes();
+    tracing::debug!(%shard, auctions = listed_auctions, at_once, sent_bytes, "began to compute");
     let listed = loads.listed().clone();
     let amend = {
         let counted = counted.clone();
@@ -505,7 +507,7 @@ async fn evaluate(
     let start = |(index, (stream, lots))| {
         host.spawn_heavy(run_stream(
             engine.clone(),
-            live.window,
+            shard,
             listed.clone(),
             stream,
             lots,

@@ -10,7 +10,7 @@ use bulkhead_engine::{Dormant, Engine};
 use bulkhead_host::{DiskError, Task};
 use bulkhead_mpc_core::{CircuitsSerial, Positions};
 use bulkhead_mpc_net::Stream;
-use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, Window};
+use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, Shard};
 use bulkhead_protocol::{
     circuits::Cost,
     load::{RoundLoads, RunEnd},
@@ -57,12 +57,13 @@ impl Part {
 
 pub async fn run_stream(
     engine: Engine,
-    window: Window,
+    shard: Shard,
     listed: Arc<RoundLoads>,
     mut stream: Stream,
     lots: Vec<UnresolvedBatch>,
     left_over: Option<LeftOver>,
 ) -> Result<Part, CannotCompute> {
+    let window = shard.window;
     let tells_awards = engine.interface().award_output().is_some();
     let mut part = Part::default();
     for lot in lots {
@@ -113,6 +114,16 @@ pub async fn run_stream(
         exchanges: stream.exchanges(),
     };
     part.positions = stream.positions();
+    let waited = stream.waited();
+    tracing::debug!(
+        %shard,
+        stream = stream.number(),
+        bids = part.bids,
+        exchanges = part.cost.exchanges,
+        peers_ms = waited.for_peers.as_millis(),
+        triples_ms = waited.for_triples.as_millis(),
+        "a stream has finished"
+    );
     Ok(part)
 }
 

@@ -1,0 +1,234 @@
+"""Says where a round's time went, from the workers' logs, the machines' samples and the parties' waits. It prints Markdown."""
+import bisect
+import math
+import statistics
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from sampling import Sample
+
+Json = dict[str, Any]
+
+RUSH_S = 3
+# Five to agree on the bids, and one to the bidder (journal 132 and 134).
+HOPS_BESIDES_EXCHANGES = 6
+STEPS = {
+    "closed": "closed",
+    "our seal is held": "sealed",
+    "agreed": "agreed on the bids",
+    "began to compute": "had all bids in its table",
+    "computed": "computed",
+    "attested": "had its operator's signature",
+    "answered": "answered all its parties",
+    "stored": "stored the record",
+}
+
+
+@dataclass
+class Machine:
+    name: str
+    processor: str
+    cores: float
+    samples: list[Sample]
+    # How many workers' lines its one interface stands for.
+    lines: int = 1
+
+    def used(self, what: str, start: float, end: float) -> float:
+        return self.reading(what, end) - self.reading(what, start)
+
+    def reading(self, what: str, at: float) -> float:
+        after = min(max(bisect.bisect(self.samples, at, key=lambda sample: sample.at), 1), len(self.samples) - 1)
+        earlier, later = self.samples[after - 1 : after + 1]
+        part = min(max((at - earlier.at) / (later.at - earlier.at), 0), 1)
+        return float(getattr(earlier, what) * (1 - part) + getattr(later, what) * part)
+
+    def share(self, what: str, start: float, end: float) -> float:
+        """Of all its cores."""
+        return self.used(what, start, end) / self.cores / (end - start)
+
+
+@dataclass
+class Worker:
+    """What one worker logged of one round. It may have served several shards."""
+
+    name: str
+    machine: Machine
+    steps: list[Json]
+
+    def named(self, name: str) -> list[Json]:
+        return [step for step in self.steps if step["name"] == name]
+
+    def finished(self, name: str) -> float | None:
+        times = [step["at"] for step in self.named(name)]
+        if name == "attested":
+            # The quorum's signatures may come before its own operator's.
+            times = times or [step["at"] for step in self.named("published")]
+        if name == "answered":
+            # A party that asks later is answered later.
+            computed = self.finished("computed") or 0
+            return min((at for at in times if at >= computed), default=None)
+        return max(times, default=None)
+
+    def last_stream(self) -> Json:
+        return self.named("a stream has finished")[-1]
+
+    def clearing(self) -> tuple[float, float]:
+        return self.named("began to compute")[0]["at"], self.named("computed")[-1]["at"]
+
+    def sent_in_clearing(self) -> int:
+        return int(self.named("products")[-1]["sent_bytes"] - self.named("began to compute")[0]["sent_bytes"])
+
+
+@dataclass
+class Player:
+    machine: Machine
+    # As `Figures` in crates/devnet has them.
+    figures: Json
+
+    def last_party_s(self) -> float:
+        return quantile_s([self.figures["close_to_party"]], 1)
+
+
+@dataclass
+class Round:
+    number: int
+    close: float
+    workers: list[Worker]
+    players: list[Player]
+    hop_s: float
+    line_bytes_a_second: float
+
+    def finishers(self) -> list[Worker]:
+        return [worker for worker in self.workers if worker.named("products")]
+
+    def times(self, step: str) -> list[tuple[float, str]]:
+        """When each worker took a step, from the close, earliest first."""
+        return sorted((at - self.close, worker.name) for worker in self.workers if (at := worker.finished(step)))
+
+    def player_times(self) -> list[tuple[float, str]]:
+        return sorted((player.last_party_s(), player.machine.name) for player in self.players)
+
+
+def rank(values: Sequence[Any], part: float) -> Any:
+    return values[max(math.ceil(part * len(values)), 1) - 1]
+
+
+def quantile_s(histograms: Iterable[dict[str, int]], part: float) -> float:
+    counts: Counter[int] = Counter()
+    for histogram in histograms:
+        counts.update({int(micros): count for micros, count in histogram.items()})
+    left = max(math.ceil(part * counts.total()), 1)
+    for micros in sorted(counts):
+        left -= counts[micros]
+        if left <= 0:
+            return micros / 1e6
+    return math.nan
+
+
+def table(head: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
+    def cell(value: object) -> str:
+        return f"{value:.2f}" if isinstance(value, float) else f"{value:,}" if isinstance(value, int) else str(value)
+
+    return "\n".join("| " + " | ".join(map(cell, row)) + " |" for row in [head, ["---"] * len(head), *rows])
+
+
+def limit(played: Round) -> str:
+    """The least time for the work that this round did, if its exchanges, its sending and its computing overlapped perfectly."""
+    workers = played.finishers()
+    exchanges = statistics.median_low(worker.named("computed")[-1]["exchanges"] for worker in workers)
+    sent = statistics.mean(worker.sent_in_clearing() for worker in workers)
+    cpu_s = statistics.mean(worker.machine.used("own_cpu_s", *worker.clearing()) for worker in workers)
+    cores = workers[0].machine.cores
+    parts = [exchanges * played.hop_s, sent / played.line_bytes_a_second, cpu_s / cores]
+    least = HOPS_BESIDES_EXCHANGES * played.hop_s + max(parts)
+    took = played.player_times()[-1][0]
+    return (
+        f"**{took:.2f} s to the last party, {took / least:.1f} times the limit of {least:.2f} s.** That is {HOPS_BESIDES_EXCHANGES} hops, and the most of a usual "
+        f"worker's {exchanges} exchanges ({parts[0]:.2f} s), its {sent / 1e6:.0f} MB ({parts[1]:.2f} s), and its {cpu_s:.1f} CPU-s on {cores:g} cores ({parts[2]:.2f} s)."
+    )
+
+
+def phases(played: Round) -> str:
+    named = [(f"a worker {words}", played.times(step)) for step, words in STEPS.items()]
+    named.insert(-1, ("**a machine's parties all had results**", played.player_times()))
+    rows = [[words, rank(times, 0.5)[0], rank(times, 0.9)[0], *times[-1]] for words, times in named if times]
+    return table(["seconds after the close", "half", "90%", "last", "which"], rows)
+
+
+def requests(played: Round) -> str:
+    kinds = {"receipt": "five receipts, for each bid", "close_to_party": "results, for each party", "lag": "a player's wait for a thread"}
+    rows = [[words, *(quantile_s([player.figures[key] for player in played.players], part) for part in (0.5, 0.99, 1))] for key, words in kinds.items()]
+    return table(["seconds", "typical", "slowest 1%", "slowest"], rows)
+
+
+def shares(played: Round) -> str:
+    """Each span ends when 90% had taken its step."""
+    agreed, computed, heard = (rank(times, 0.9)[0] for times in (played.times("agreed"), played.times("computed"), played.player_times()))
+    spans = {"rush": (-RUSH_S, 0), "agreeing": (0, agreed), "clearing": (agreed, computed), "delivery": (computed, heard)}
+    groups = {"workers": [worker.machine for worker in played.finishers()], "players": [player.machine for player in played.players]}
+
+    def row(machines: list[Machine], start: float, end: float) -> list[str]:
+        def mean(what: str) -> float:
+            return statistics.mean(machine.used(what, start, end) for machine in machines) / (end - start)
+
+        own, whole, stolen = (mean(what) / machines[0].cores for what in ("own_cpu_s", "machine_cpu_s", "stolen_s"))
+        parts = [own, whole - own, stolen, 1 - whole - stolen, mean("sent_bytes") / machines[0].lines / played.line_bytes_a_second, mean("disk_busy_s")]
+        return [*(f"{max(part, 0):.0%}" for part in parts), f"{mean('lost_packets'):.0f}"]
+
+    rows = [
+        [f"{who}: {name}", end - float(start), *row(machines, played.close + start, played.close + end)]
+        for who, machines in groups.items()
+        for name, (start, end) in spans.items()
+        if end > start
+    ]
+    return table(["", "seconds", "cores: computing", "other programs", "stolen", "idle", "line: sending", "disk: busy", "packets lost a second"], rows)
+
+
+def shards(played: Round) -> str:
+    """A shard's workers go in step, so the one that waited least for its peers has set their pace."""
+    by_shard: dict[int, list[Worker]] = {}
+    for worker in played.finishers():
+        by_shard.setdefault(worker.named("computed")[-1]["shard"], []).append(worker)
+
+    def row(shard: int, workers: list[Worker]) -> list[object]:
+        def mean_s(name: str) -> float:
+            return float(statistics.mean(worker.last_stream()[name] for worker in workers) / 1000)
+
+        began, ended = (statistics.median(worker.clearing()[index] for worker in workers) for index in (0, 1))
+        work = workers[0].named("computed")[-1]
+        hops_s = workers[0].last_stream()["exchanges"] * played.hop_s
+        waits = [ended - began - mean_s("peers_ms") - mean_s("triples_ms"), hops_s, mean_s("peers_ms") - hops_s, mean_s("triples_ms")]
+        sent_mb = round(max(worker.sent_in_clearing() for worker in workers) / 1e6)
+        pacer = min(workers, key=lambda worker: sum(step["peers_ms"] for step in worker.named("a stream has finished")))
+        busy, stolen = (pacer.machine.share(what, began, ended) for what in ("machine_cpu_s", "stolen_s"))
+        about = f"{pacer.name}: began {pacer.clearing()[0] - played.close:.2f}, {busy:.0%} busy, {stolen:.0%} stolen"
+        made_late = round(workers[0].named("products")[-1]["made_late"] / 1e6)
+        return [shard, ended - played.close, work["bids"], work["exchanges"], sent_mb, made_late, *waits, about]
+
+    head = ["shard", "computed", "bids", "exchanges", "MB", "million triples made late", "its last stream: computing", "hops", "more for peers", "for triples"]
+    return table([*head, "who set the pace"], sorted((row(*item) for item in by_shard.items()), key=lambda cells: str(cells[1])))
+
+
+def last_players(played: Round) -> str:
+    start = played.close + played.times("computed")[-1][0]
+
+    def row(player: Player) -> list[object]:
+        end = played.close + player.last_party_s()
+        waits = [quantile_s([player.figures["close_to_party"]], part) for part in (0, 0.5, 1)]
+        used = [player.machine.used(what, start, end) for what in ("own_cpu_s", "stolen_s")]
+        return [player.machine.name, *waits, *used, quantile_s([player.figures["lag"]], 1)]
+
+    ordered = sorted(played.players, key=Player.last_party_s)
+    chosen = {player.machine.name: player for player in [ordered[0], rank(ordered, 0.5), *ordered[-2:]]}
+    head = ["the first, a usual and the last players", "first party", "half", "last", "CPU-s since the last shard", "stolen, s", "longest wait for a thread"]
+    return table(head, map(row, chosen.values()))
+
+
+def describe(played: Round) -> Iterator[str]:
+    sent, saved = (sum(player.figures[key] for player in played.players) for key in ("bids_sent", "bids_saved"))
+    moved_s = max(player.figures["close_moved_us"] for player in played.players) / 1e6
+    yield f"### Round {played.number}: {saved:,} of {sent:,} bids saved" + (f", and the close moved by {moved_s:.1f} s" if moved_s else "")
+    for part in (limit, phases, requests, shares, shards, last_players):
+        yield part(played)
