@@ -145,8 +145,9 @@ def limit(played: Round) -> str:
     least = HOPS_BESIDES_EXCHANGES * played.hop_s + max(parts)
     took = played.player_times()[-1][0]
     return (
-        f"**{took:.2f} s to the last party, {took / least:.1f} times the limit of {least:.2f} s.** That is {HOPS_BESIDES_EXCHANGES} hops, and the most of a usual "
-        f"worker's {exchanges} exchanges ({parts[0]:.2f} s), its {sent / 1e6:.0f} MB ({parts[1]:.2f} s), and its {cpu_s:.1f} CPU-s on {cores:g} cores ({parts[2]:.2f} s)."
+        f"**{took:.2f} s to the last party, {took / least:.1f} times the limit of {least:.2f} s.** "
+        f"That is {HOPS_BESIDES_EXCHANGES} hops, and the most of a usual worker's {exchanges} exchanges ({parts[0]:.2f} s), "
+        f"its {sent / 1e6:.0f} MB ({parts[1]:.2f} s), and its {cpu_s:.1f} CPU-s on {cores:g} cores ({parts[2]:.2f} s)."
     )
 
 
@@ -175,7 +176,7 @@ def shares(played: Round) -> str:
 
         own, whole, stolen = (mean(what) / machines[0].cores for what in ("own_cpu_s", "machine_cpu_s", "stolen_s"))
         parts = [own, whole - own, stolen, 1 - whole - stolen, mean("sent_bytes") / machines[0].lines / played.line_bytes_a_second, mean("disk_busy_s")]
-        return [*(f"{max(part, 0):.0%}" for part in parts), f"{mean('lost_packets'):.0f}"]
+        return [*(f"{max(part, 0):.0%}" for part in parts), str(round(mean("lost_packets")))]
 
     rows = [
         [f"{who}: {name}", end - float(start), *row(machines, played.close + start, played.close + end)]
