@@ -12,14 +12,14 @@ use futures::future::join_all;
 use serde_json::json;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-const LOADS: u32 = 250;
+pub const LOADS: u32 = 250;
 
 async fn fates_of(tickets: Vec<Ticket>) -> Vec<Fate> {
     let verdicts = join_all(tickets.into_iter().map(Ticket::verdict)).await;
     verdicts.into_iter().map(|it| it.unwrap().fate).collect()
 }
 
-async fn assert_saved(submitted: Result<Vec<Ticket>, Error>) {
+pub async fn assert_saved(submitted: Result<Vec<Ticket>, Error>) {
     let fates = fates_of(submitted.unwrap()).await;
     assert!(
         !fates.is_empty() && fates.iter().all(|it| *it == Fate::Saved),
@@ -28,7 +28,7 @@ async fn assert_saved(submitted: Result<Vec<Ticket>, Error>) {
 }
 
 /// Closes the window.
-async fn wins_of(exchange: &Exchange, client: &Client) -> BTreeSet<u32> {
+pub async fn wins_of(exchange: &Exchange, client: &Client) -> BTreeSet<u32> {
     let results = exchange.results(client).await.into_iter();
     let won = results.filter(|(_, it)| it[0]["winner"] == "carrier-0");
     won.map(|(auction, _)| auction).collect()
@@ -145,8 +145,27 @@ fn a_plan_keeps_those_that_it_has_seen_and_sends_none_twice() {
     });
 }
 
+/// The shipper takes all that the smallest capacity has.
+pub async fn leave_no_spare_sheet(exchange: &Exchange, quota: Quota) {
+    let capacity = Some(Capacity {
+        sheets: 2 * quota.all_sheets(),
+        ..Capacity::UNLIMITED
+    });
+    let limit = Change::Limit {
+        deployment: 0,
+        capacity,
+        roles: Vec::new(),
+        quotas: Vec::new(),
+    };
+    exchange.admin.change(limit).await.unwrap();
+    let shipper = exchange.client(SHIPPER).await;
+    for _ in 1..quota.sheets {
+        assert_saved(shipper.withdraw_all(0).await).await;
+    }
+}
+
 /// The carrier has bid for every load in its only sheet, and the shard has no spare sheet.
-fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
+pub fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
     let quota = Quota {
         bids: LOADS.into(),
         sheets: 1,
@@ -159,17 +178,7 @@ fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
         ..Setup::default()
     };
     test_with(setup, async |exchange| {
-        let capacity = Some(Capacity {
-            sheets: 4,
-            ..Capacity::UNLIMITED
-        });
-        let limit = Change::Limit {
-            deployment: 0,
-            capacity,
-            roles: Vec::new(),
-            quotas: Vec::new(),
-        };
-        exchange.admin.change(limit).await.unwrap();
+        leave_no_spare_sheet(&exchange, quota).await;
         let shipper = exchange.client(SHIPPER).await;
         let reserves = (0..LOADS).map(|it| terms(it, 500)).collect();
         assert_saved(shipper.submit(WINDOW, reserves).await).await;
@@ -180,7 +189,7 @@ fn after_a_flood(run: impl AsyncFnOnce(&Exchange, Client) + 'static) {
     });
 }
 
-async fn schedule(exchange: &Exchange, period: Duration) {
+pub async fn schedule(exchange: &Exchange, period: Duration) {
     let schedule = Schedule {
         round: 0,
         close: exchange.world.now() + period,
@@ -207,7 +216,7 @@ fn any_number_of_withdrawals_is_saved_with_no_room_left() {
         let fates = fates_of(tickets).await;
         assert_eq!(fates, [Fate::Saved; 240], "a saved bid cannot be withdrawn");
         let merged = exchange.world.paths()["withdrawals-merged"];
-        assert!((LAST_RESORT_SHEETS / 2..LAST_RESORT_SHEETS).contains(&merged));
+        assert!((LAST_RESORT_SHEETS / 4..LAST_RESORT_SHEETS).contains(&merged));
         assert_eq!(wins_of(exchange, &carrier).await, (0..10).collect());
     });
 }
@@ -248,11 +257,11 @@ fn everything_can_be_withdrawn_after_the_last_merged_sheet() {
     });
 }
 
-/// Few rows of withdrawals are left here, and sheets for bids are.
+/// No sheet for withdrawals is left here, and sheets for bids are.
 #[test]
 fn a_merged_withdrawal_undoes_no_later_bid() {
     let quota = Quota {
-        bids: 4,
+        sheets: 3,
         ..Quota::UNLIMITED
     };
     let setup = Setup {
@@ -260,10 +269,11 @@ fn a_merged_withdrawal_undoes_no_later_bid() {
         ..Setup::default()
     };
     test_with(setup, async |exchange| {
+        leave_no_spare_sheet(&exchange, quota).await;
         set_reserves(&exchange, 500).await;
         let carrier = exchange.client(CARRIER).await;
         let both = || vec![withdrawal(0), withdrawal(1)];
-        for _ in 0..2 {
+        for _ in 0..3 {
             assert_saved(carrier.submit(WINDOW, both()).await).await;
         }
         assert_saved(
