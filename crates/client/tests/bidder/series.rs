@@ -294,7 +294,7 @@ fn a_merged_withdrawal_undoes_no_later_bid() {
 #[test]
 fn loads_are_cancelled_with_no_room_left() {
     after_a_flood(async |exchange, _| {
-        exchange.admin.close(WINDOW).await;
+        crate::away::close(exchange, 0).await;
         let shipper = exchange.client(SHIPPER).await;
         let lasting = |reference| {
             let mut post = load(reference, 100, None);

@@ -166,7 +166,7 @@ fn a_withdrawal_is_not_refused_with_the_bid_beside_it() {
 #[test]
 fn cancellations_that_find_no_load_hold_up_no_other() {
     after_a_flood(async |exchange, _| {
-        exchange.admin.close(WINDOW).await;
+        crate::away::close(exchange, 0).await;
         let shipper = exchange.client(SHIPPER).await;
         assert_eq!(post(&shipper, load(7, 100, None)).await, Fate::Saved);
         let cancellations = (0..400).map(Post::cancel).collect();
