@@ -3,7 +3,7 @@
 ## The problem
 
 The agent used to keep each load with its terms, so the page could show them. Once the exchange held the loads, no list had terms, and no operator can tell them.
-The page then made a shipper type its reserve again for every change. Four browser tests had been loosened to allow that, and one no longer checked that an open form keeps a colleague's amendment.
+The page then made a shipper type its reserve again for every change. Several browser tests had been loosened to allow that, and one no longer checked that an open form keeps a colleague's amendment.
 
 ## Options
 
@@ -19,7 +19,7 @@ It is behind `inputs=true`, since a list of 1,000 loads from as many rounds woul
 
 Terms that another folder has sealed are null. What is left: a folder that was off for the round in which another amended the terms shows the earlier ones.
 
-## What the first run in a browser found
+## What else reading the port and running it found
 
 - The OpenAPI file named a schema that it lacked, so no client could be generated from it.
 - A carrier's file that undid a withdrawal was asked about before its preview, since the port had dropped a flag of the dry run.
