@@ -61,6 +61,16 @@ impl Client {
         self.unless_key_replaced(reading).await
     }
 
+    /// The party's news of one round that is listed. It is empty if there is none, or if a disaster has lost it.
+    pub async fn news_of(&self, round: u64) -> Result<News, Error> {
+        let reading = async {
+            let question = self.next_question(&mut BTreeSet::from([round])).await;
+            let (mut part, _) = self.news_in(question).await;
+            part.news.pop().unwrap_or_default()
+        };
+        self.unless_key_replaced(reading).await
+    }
+
     /// All the parts of one listing's.
     async fn live_loads(&self, seen: u64, at_least: u64) -> LoadsPart {
         let mut all = self.loads_part(seen, at_least, 0).await;

@@ -4,7 +4,7 @@ use crate::{
     incarnation::Incarnation, ledger::EpochEnds, roster::RosterHistory, snapshot::SnapshotId,
 };
 use bulkhead_primitives::{
-    Digest, Lineage, LogStart, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement,
+    DeploymentId, Digest, Lineage, LogStart, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement,
     codec,
 };
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,19 @@ pub struct Migration {
     pub start: SnapshotId,
     /// Those of that ledger.
     pub epoch_ends: EpochEnds,
+    /// By deployment.
+    pub markets: Vec<MigratedMarket>,
+}
+
+/// What a party must know of a market's past, to have all its awards and to tender nothing twice.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MigratedMarket {
+    /// That of its rule.
+    pub name: String,
+    /// Postings for earlier rounds have run without a load, so no news tells how they have ended.
+    pub first_round_of_loads: u64,
+    /// Each version of a rule was a deployment. All of one rule's name the same here.
+    pub last_version: DeploymentId,
 }
 
 /// What a refounded cluster goes on from. It has a new log, but the same seeds, and its epochs,

@@ -138,6 +138,8 @@ struct ArchiveState {
     unreadable: BTreeSet<Window>,
     watchers: BTreeMap<Window, Watchers>,
     rewrites: u64,
+    /// How many records this process has stored.
+    stores: u64,
 }
 
 impl ArchiveState {
@@ -187,6 +189,7 @@ impl Archive {
             unreadable: BTreeSet::new(),
             watchers: BTreeMap::new(),
             rewrites: 0,
+            stores: 0,
         };
         for journal in &journals {
             let Some(shard) = shard_named(journal, "record") else {
@@ -304,6 +307,14 @@ impl Archive {
 
     pub fn count_on_disk(&self) -> usize {
         self.state.read(|state| state.stored.len())
+    }
+
+    pub(crate) fn count_stored(&self) -> u64 {
+        self.state.read(|state| state.stores)
+    }
+
+    pub(crate) async fn until_more_are_stored(&self, count: u64) {
+        self.state.until(|state| state.stores > count).await;
     }
 
     pub fn stored_in_turn(&self, rota: &mut Rota) -> Option<Window> {
@@ -548,6 +559,7 @@ impl Archive {
             state.missing.remove(&shard.window);
             state.lost.remove(&shard.window);
             state.stored.insert(shard.window);
+            state.stores += 1;
             // These came after it had left `recent`. They will ask again.
             state.watchers.remove(&shard.window);
         });

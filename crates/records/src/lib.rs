@@ -7,7 +7,7 @@
 //! | job | modules |
 //! | --- | --- |
 //! | what is stored, and where | [`archive`], [`record`], [`voucher_store`], `cold`, `scrub` |
-//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], `news`, `page_index` |
+//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], [`news`], `news_index`, `page_index` |
 //! | making vouchers | `vouching` |
 //! | fetching what is missing | [`state_sync`], `voucher_transfer`, [`handover`], `losses` |
 
@@ -20,7 +20,8 @@ pub mod handover;
 pub mod holdings;
 mod losses;
 mod message;
-mod news;
+pub mod news;
+mod news_index;
 mod page_index;
 pub mod piece_reader;
 mod query_queue;

@@ -1,12 +1,12 @@
-//! Reading one party's news of loads from a stored record.
+//! Reading one party's news of loads, from the `news_index` or else from a stored record.
 //!
-//! News comes just after a record's opening. So a party that follows its chain through a year of
-//! rounds costs a piece or two of each record, however many sheets that has.
+//! News comes just after a record's opening. So a round costs a piece or two of its record, however many sheets that has.
 
 use crate::{
     Records,
     archive::Archive,
     askers::Account,
+    news_index::{OwnNews, VOLUME_ROUNDS},
     piece_reader::{self, PieceQuery},
     record::{EncodedRecord, Unreadable},
 };
@@ -16,6 +16,40 @@ use bulkhead_protocol::{load::News, record::list_bytes_max};
 use bytes::Bytes;
 use std::sync::Arc;
 use tokio::sync::oneshot;
+
+/// Finds one party's news of round after round, at its cost.
+pub struct NewsReader<'a> {
+    records: &'a Records,
+    account: Arc<dyn Account>,
+    /// The volume that was asked last, and what it had.
+    last: Option<(u64, Option<OwnNews>)>,
+}
+
+impl<'a> NewsReader<'a> {
+    pub fn new(records: &'a Records, account: Arc<dyn Account>) -> Self {
+        Self {
+            records,
+            account,
+            last: None,
+        }
+    }
+
+    /// As [`Archive::news`].
+    pub async fn news(&mut self, window: Window) -> Option<News> {
+        let records = self.records;
+        let volume = window.round / VOLUME_ROUNDS;
+        if self.last.as_ref().is_none_or(|(it, _)| *it != volume) {
+            let own = records.news_index.news(volume, &*self.account).await;
+            self.last = Some((volume, own.map_err(|it| records.server.fail(it)).ok()?));
+        }
+        if let Some((_, Some(own))) = &self.last {
+            return own.get(&window.round).map_or(Some(News::default()), decode);
+        }
+        // A question in debt is dropped, and one about many long records would then never be answered.
+        records.host.sleep(self.account.debt()).await;
+        records.archive.news(window, self.account.clone()).await
+    }
+}
 
 impl Archive {
     /// The party's news in a round's first window, of which this must be its intake shard.
@@ -37,7 +71,10 @@ fn find(news: &[(Party, Bytes)], party: Party) -> Option<News> {
     let Ok(own) = news.binary_search_by_key(&party, |(party, _)| *party) else {
         return Some(News::default());
     };
-    let (_, encoded) = &news[own];
+    decode(&news[own].1)
+}
+
+fn decode(encoded: &Bytes) -> Option<News> {
     codec::decode_within(encoded, list_bytes_max(encoded.len())).ok()
 }
 
@@ -47,10 +84,20 @@ pub(crate) async fn read(
     window: Window,
     account: &dyn Account,
 ) -> Result<Option<News>, DiskError> {
+    let all = read_all(records, window, |bytes| account.charge(bytes)).await?;
+    Ok(all.and_then(|it| find(&it, account.party())))
+}
+
+/// Every party's, encoded. `None` if the record cannot be read now.
+pub(crate) async fn read_all(
+    records: &Records,
+    window: Window,
+    charge: impl Fn(usize),
+) -> Result<Option<Vec<(Party, Bytes)>>, DiskError> {
     let rewrites = records.archive.rewrites();
     let mut start = EncodedRecord::new(records.shard(window), Spool::in_memory());
     while let Some(piece) = piece_reader::read(records, window, start.pieces.len() as u32).await? {
-        account.charge(piece.bytes.len());
+        charge(piece.bytes.len());
         start.push(piece.bytes);
         // Two copies of a record may differ in where their news lies.
         if records.archive.rewrites() != rewrites {
@@ -59,7 +106,7 @@ pub(crate) async fn read(
         // Trying only at each doubling keeps the work in proportion to the bytes.
         if start.pieces.len().is_power_of_two() || piece.number + 1 == piece.of {
             match start.read_news() {
-                Ok(news) => return Ok(find(&news, account.party())),
+                Ok(news) => return Ok(Some(news)),
                 Err(Unreadable::Malformed) => {}
                 Err(Unreadable::Disk(error)) => return Err(error),
             }

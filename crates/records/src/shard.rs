@@ -1,8 +1,13 @@
 //! One shard's records: their state, their tasks, and what they need from the worker.
 
 use crate::{
-    RecordMessage, archive::Archive, handover, losses, piece_reader, record_reader, scrub,
-    state_sync, voucher_store::VoucherStore, voucher_transfer, vouching,
+    RecordMessage,
+    archive::Archive,
+    handover, losses,
+    news_index::{self, NewsIndex},
+    piece_reader, record_reader, scrub, state_sync,
+    voucher_store::VoucherStore,
+    voucher_transfer, vouching,
 };
 use bulkhead_cold_store::Retention;
 
@@ -57,6 +62,7 @@ pub struct Records {
     pub archive: Arc<Archive>,
     pub(crate) server: Box<dyn Server>,
     pub(crate) vouchers: VoucherStore,
+    pub(crate) news_index: NewsIndex,
     pub(crate) vouching: vouching::Vouching,
     pub(crate) voucher_transfer: voucher_transfer::Inboxes,
     pub(crate) downloads: state_sync::Downloads,
@@ -76,11 +82,13 @@ impl Records {
     pub async fn open(setting: Setting, server: Box<dyn Server>) -> Result<Arc<Self>, DiskError> {
         let archive = Archive::open(&setting.host, setting.deployment, setting.index).await?;
         let vouchers = VoucherStore::open(&setting.host, setting.deployment, setting.index).await?;
+        let news_index = NewsIndex::open(&setting.host, setting.deployment, setting.index).await?;
         Ok(Arc::new(Self {
             setting,
             archive: Arc::new(archive),
             server,
             vouchers,
+            news_index,
             vouching: Default::default(),
             voucher_transfer: Default::default(),
             downloads: Default::default(),
@@ -98,6 +106,7 @@ impl Records {
         tasks.keep(self.spawn_vital(vouching::vouch(self.clone())));
         tasks.keep(self.spawn_vital(voucher_transfer::answer(self.clone())));
         tasks.keep(self.spawn_vital(voucher_transfer::fetch_missing(self.clone())));
+        tasks.keep(self.spawn_vital(news_index::keep(self.clone())));
     }
 
     /// Whether no record or voucher is known to be missing.

@@ -54,7 +54,7 @@ struct Search {
     /// How many at most. The default is 1,000 for the list, and all for a CSV file.
     #[param(value_type = Option<u32>, minimum = 1)]
     limit: Option<NonZeroUsize>,
-    /// Give what the folder has. Without this, the answer is 503 while it lacks rounds that the agent has missed.
+    /// Give what the folder has. Without this, the answer is 503 while a round that the agent has missed could change it.
     #[serde(default)]
     unchecked: bool,
 }
@@ -69,16 +69,16 @@ impl Search {
         let text = self.search.unwrap_or_default().to_lowercase();
         let words: Vec<_> = text.split_whitespace().map(String::from).collect();
         let days = day(self.from, "0000-01-01")?..=day(self.to, "9999-12-31")?;
-        if !self.unchecked {
-            context.check_has_all_awards().await?;
-        }
         let is_wanted = |award: &Award| {
             let day = award.time.split('T').next().unwrap_or_default();
             days.contains(&day.to_owned()) && award.has_words(&words, names)
         };
         let before = self.before.unwrap_or(u64::MAX);
         let limit = self.limit.map_or(limit, NonZeroUsize::get);
-        Ok(context.find_awards(before, limit, is_wanted).await?)
+        if self.unchecked {
+            return Ok(context.find_awards(before, limit, is_wanted).await?);
+        }
+        context.find_checked_awards(before, limit, is_wanted).await
     }
 }
 

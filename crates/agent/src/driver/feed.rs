@@ -31,6 +31,12 @@ impl Bidder {
     pub fn joining_position(&self) -> u64 {
         Page::listing(self.joined.round).start()
     }
+
+    /// Whether the award names the version that its round has run in this market.
+    pub(super) async fn has_run(&self, award: &Award) -> bool {
+        let version = self.under(award.round).await;
+        version.is_ok_and(|it| it.description.deployment == award.deployment)
+    }
 }
 
 impl AgentContext {
@@ -57,9 +63,7 @@ impl AgentContext {
 
     /// Waits until a page has something after this position, and gives its events from there on.
     pub async fn next_events(&self, feed: Feed, after: u64) -> Result<Vec<Event>> {
-        if feed == Feed::Events {
-            self.want_events_after(after);
-        }
+        self.want(feed, after);
         let page = self.store.until(|it| next_page(it, feed, after)).await;
         let mut events = self.events_on(page).await?.to_vec();
         events.retain(|event| event.id > after);
@@ -68,7 +72,7 @@ impl AgentContext {
 
     /// Up to so many events after this position. If there are none yet, it waits so long for some.
     pub async fn events(&self, after: u64, most: usize, wait: Duration) -> Result<Vec<Event>> {
-        self.want_events_after(after);
+        self.want(Feed::Events, after);
         let deadline = self.host.now() + wait;
         let next = |after| next_page(&self.store.state(), Feed::Events, after);
         self.await_past(|| next(after).is_some() || !self.lacks_events_after(after))
@@ -93,13 +97,23 @@ impl AgentContext {
         }
     }
 
-    fn want_events_after(&self, position: u64) {
+    fn want(&self, feed: Feed, position: u64) {
         let round = page::round_at(position);
-        self.events_wanted_from.send_if_modified(|first| {
+        self.wanted.send_if_modified(|wanted| {
+            let first = match feed {
+                Feed::Awards => &mut wanted.awards,
+                Feed::Events => &mut wanted.events,
+            };
             let is_earlier = round < *first;
             *first = round.min(*first);
             is_earlier
         });
+    }
+
+    /// Whether a reader at this position has all that has been read, and no earlier round is missing.
+    pub(super) fn is_last_position(&self, position: u64) -> bool {
+        !self.lacks_events_after(position)
+            && next_page(&self.store.state(), Feed::Events, position).is_none()
     }
 
     fn lacks_events_after(&self, position: u64) -> bool {
@@ -141,7 +155,7 @@ impl AgentContext {
     }
 
     /// Without the operators, the folder's awards will do unless it is new or is known to lack rounds.
-    pub async fn check_has_all_awards(&self) -> Result<(), Problem> {
+    async fn check_has_all_awards(&self) -> Result<(), Problem> {
         if self.await_past(|| self.has_all_awards()).await {
             return Ok(());
         }
@@ -154,6 +168,37 @@ impl AgentContext {
         let reason = "the agent has yet to look through rounds that this folder has missed; \
             with unchecked=true it gives the awards that it has so far";
         Err(Problem::new(Kind::Unavailable, reason))
+    }
+
+    /// As [`Self::find_awards`], once no round that is unread could change the answer.
+    pub async fn find_checked_awards(
+        &self,
+        before: u64,
+        most: usize,
+        is_wanted: impl Fn(&Award) -> bool,
+    ) -> Result<Vec<Award>, Problem> {
+        let among_the_latest = async {
+            let mut pause = CATCHING_UP_POLL;
+            loop {
+                self.host.sleep(pause).await;
+                pause = timing::HEARTBEAT.min(2 * pause);
+                let bidder = self.bidder.borrow().clone();
+                let Some(round) = bidder.and_then(|it| it.first_round_with_all_awards()) else {
+                    continue;
+                };
+                let found = self.find_awards(before, most, &is_wanted).await?;
+                let is_sure = |it: &Award| it.id > Page::listing(round).start();
+                if found.len() == most && found.iter().all(is_sure) {
+                    return Ok(found);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = self.check_has_all_awards() => outcome?,
+            found = among_the_latest, if most < usize::MAX => return found,
+        }
+        Ok(self.find_awards(before, most, &is_wanted).await?)
     }
 
     /// The latest so many that pass the test and have an id below `before`, newest first.
@@ -182,23 +227,24 @@ impl AgentContext {
         Ok(latest.into_iter().find(|it| it.id == id))
     }
 
-    /// An award that was imported may be of another market, which takes a client of its own.
+    /// An award that was imported or copied may be of another market, which takes a client of its own.
     pub async fn prove(&self, bidder: &Bidder, award: &Award) -> Result<Proof, Error> {
         let _alone;
-        let mut client = bidder.client.clone();
-        if Page::of(award.id).source() == Source::Import {
+        let client = if page::is_of_record(award.id) {
+            bidder.client.clone()
+        } else if let Some(client) = bidder.client_of_other_version(award).await {
+            client
+        } else if bidder.has_run(award).await {
+            // The name stands for this very market in a cluster that is gone.
+            return Err(Error::NoSuchAuction(award.auction));
+        } else {
             _alone = self.other_market.lock().await;
             let config = Config {
                 deployment: award.deployment.clone(),
                 ..self.config.clone()
             };
-            // The name may stand for this very market in a cluster that is gone.
-            let version = bidder.under(award.round).await;
-            if version.is_ok_and(|it| it.description.deployment == award.deployment) {
-                return Err(Error::NoSuchAuction(award.auction));
-            }
-            client = Client::start(self.host.clone(), config).await?;
-        }
+            Client::start(self.host.clone(), config).await?
+        };
         let window = Window {
             deployment: client.welcome().deployment,
             round: award.round,
@@ -213,7 +259,7 @@ impl AgentContext {
             (market.name.clone(), market.history.summary(page))
         };
         // A reader takes a long page in many requests, and must not have it decoded for each.
-        let key = (market, summary);
+        let key = (market, summary, self.store.rewrites());
         if let Some((_, events)) = self.last_page.lock().as_ref().filter(|it| it.0 == key) {
             return Ok(events.clone());
         }
@@ -239,8 +285,8 @@ impl AgentContext {
     async fn remake(&self, page: Page) -> Result<()> {
         let bidder = self.bidder().await.map_err(Problem::into_error)?;
         match page.source() {
-            Source::Import => Ok(()),
-            Source::Listing { round } => bidder.reread_news(round).await,
+            Source::Import | Source::Late => Ok(()),
+            Source::Listing { round } => bidder.read_ends(round).await.map(drop),
             Source::Stage { round, stage } => bidder.reread(round, stage).await,
         }
     }

@@ -1,7 +1,7 @@
 //! An open round's auctions.
 
 use super::{Bidder, ListSource, TIMEOUT};
-use crate::model::{loads::Run, problem::Problem, program::Auction, state::Change};
+use crate::model::{problem::Problem, program::Auction, state::Change};
 use bulkhead_client::{Followed, Listing};
 use bulkhead_primitives::AuctionId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,12 +59,8 @@ impl Bidder {
     pub fn load_in(&self, round: u64, auction: AuctionId) -> (Option<u64>, Option<String>) {
         let id = self.client.load_of(round, auction);
         let loads = &self.store.state().market.loads;
-        (
-            id,
-            loads
-                .reference_in(id, Run { round, auction })
-                .map(String::from),
-        )
+        let reference = id.and_then(|id| loads.reference_of(id));
+        (id, reference.map(String::from))
     }
 
     /// The round that takes bids now has all its loads a moment after it has opened. A later one

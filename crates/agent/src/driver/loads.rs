@@ -9,13 +9,12 @@ use super::{
 use crate::model::{
     bids::{BidStatus, Sent, judge},
     load_rows::{Intent, Plan, Request},
-    loads::{Load, LoadState, UnlistedRows},
+    loads::{Load, UnlistedRows},
     problem::{Kind, Problem},
-    state::Change,
 };
 use anyhow::Result;
 use bulkhead_client::{Order, PostOptions, RequestName};
-use bulkhead_protocol::{bidder::Interest, ledger::OPEN_ROUNDS, load::Reference, timing};
+use bulkhead_protocol::{ledger::OPEN_ROUNDS, load::Reference};
 use serde::Serialize;
 use serde_json::{Map, Value};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -53,7 +52,22 @@ pub struct SignedRow {
 
 impl AgentContext {
     pub async fn poster(&self) -> Result<Arc<Bidder>, Problem> {
-        let bidder = self.bidder().await?;
+        let mut bidder = self.bidder().await?;
+        let coming = |it: &Bidder| {
+            let latest = it.client.rules().of(u64::MAX).first_round;
+            (latest > it.first_round).then_some(latest)
+        };
+        // It may have begun a moment ago.
+        if !bidder.may_post() && coming(&bidder).is_some() {
+            self.host.timeout(TIMEOUT, bidder.client.calendar()).await;
+            bidder = self.bidder().await?;
+        }
+        if let Some(round) = coming(&bidder).filter(|_| !bidder.may_post()) {
+            let reason = format!(
+                "this version of the rule lets you post no loads; a new one begins with round {round}, so try once that is the open one"
+            );
+            return Err(Problem::new(Kind::Forbidden, reason));
+        }
         bidder.check_poster()?;
         Ok(bidder)
     }
@@ -105,7 +119,7 @@ impl Bidder {
     }
 
     /// Reads the open round's listing if that comes soon, and other folders' rows since.
-    async fn catch_up_on_loads(&self) -> Result<(), Problem> {
+    pub(super) async fn catch_up_on_loads(&self) -> Result<(), Problem> {
         let open = self.calendar().open.round;
         let catching_up = async {
             self.await_own_loads(open.saturating_sub(OPEN_ROUNDS)).await;
@@ -121,7 +135,7 @@ impl Bidder {
         Ok(outcome.ok_or_else(Problem::unreachable)??)
     }
 
-    async fn unlisted_rows(&self) -> Result<UnlistedRows> {
+    pub(super) async fn unlisted_rows(&self) -> Result<UnlistedRows> {
         let listed = self.store.state().market.loads.listed;
         let mut rows = self.client.pending_rows(listed).await?;
         // The next process on this folder must not judge anew what this one has told.
@@ -177,7 +191,7 @@ impl Bidder {
         if is_in_touch {
             self.catch_up_on_loads().await?;
         }
-        self.check_drafts(request).await?;
+        self.check_earlier_runs(request).await?;
         let unlisted = self.unlisted_rows().await?;
         let now = self.client.exchange_time();
         let plan = request.plan(
@@ -295,23 +309,6 @@ impl Bidder {
         })
     }
 
-    /// The request that posts those of these loads that are drafts, as they were given to the earlier release.
-    pub fn request_for_drafts(&self, loads: &[Load]) -> Result<Request, Problem> {
-        let drafts = &self.store.state().market.loads.drafts;
-        let row = |(row, load): (usize, &Load)| {
-            let draft = drafts
-                .get(&load.reference)
-                .filter(|_| load.state == LoadState::Draft)?;
-            Some((row, Ok(load.row_with(draft.inputs.clone()))))
-        };
-        let rows = loads.iter().enumerate().filter_map(row).collect();
-        let intent = Intent {
-            is_unusual: true,
-            ..Intent::default()
-        };
-        Request::of(rows, intent, self.interface(), self.client.party())
-    }
-
     /// Signs all the rows or none, and then waits so long for them to be saved.
     pub async fn post(
         &self,
@@ -397,78 +394,5 @@ impl Bidder {
             new: 0,
             ended: Vec::new(),
         }))
-    }
-
-    /// The exchange keeps a reference from two awards only among its loads. An earlier release ran a draft as plain
-    /// auctions, so the folder must have read all of those.
-    async fn check_drafts(&self, request: &Request) -> Result<(), Problem> {
-        let drafts = self.drafts_of(request);
-        if drafts.is_empty() {
-            return Ok(());
-        }
-        let looking = async {
-            while !self.has_all_awards() {
-                self.host.sleep(timing::BACKOFF_MIN).await;
-            }
-            let mut running = Vec::new();
-            let unread = self.awaited.borrow().round..self.calendar().open.round + OPEN_ROUNDS;
-            for round in unread {
-                for (auction, words) in self.client.auctions(round, Interest::NamingMe).await {
-                    if self.client.load_of(round, auction).is_none() {
-                        running.push((round, self.interface().posted_to_json(&words)));
-                    }
-                }
-            }
-            running
-        };
-        let running = self.host.timeout(TIMEOUT, looking).await.ok_or_else(|| {
-            let reason =
-                "nothing was sent, because the agent has yet to read the rounds that it has missed";
-            Problem::new(Kind::Unavailable, reason)
-        })?;
-        for draft in drafts {
-            if let Some((round, _)) = running.iter().find(|it| it.1 == draft.parameters) {
-                let reason = format!(
-                    "nothing was sent, because load {} may be running in round {round}; wait for that result",
-                    draft.reference
-                );
-                return Err(Problem::new(Kind::Conflict, reason));
-            }
-        }
-        Ok(())
-    }
-
-    fn drafts_of(&self, request: &Request) -> Vec<Load> {
-        let drafts = &self.store.state().market.loads.drafts;
-        let draft = |reference| Some(drafts.get(reference)?.load.clone());
-        request.references().filter_map(draft).collect()
-    }
-
-    /// The exchange has the last word on them from here on, unless it never had them.
-    async fn let_go_of_drafts(&self, request: &Request) -> Result<()> {
-        let drafts = self.drafts_of(request);
-        if drafts.is_empty() {
-            return Ok(());
-        }
-        let unlisted = self.unlisted_rows().await?;
-        let cancels = request.cancelled();
-        let letting_go = self.store.change(|state| {
-            let mut posted = Vec::new();
-            let mut cancelled = Vec::new();
-            for draft in drafts {
-                let now = state.market.loads.get(&draft.reference, &unlisted);
-                if now.is_some_and(|it| it.state != LoadState::Draft) {
-                    posted.push(draft.reference);
-                } else if cancels.contains(&draft.reference) {
-                    let state = LoadState::Cancelled;
-                    cancelled.push(Load { state, ..draft });
-                }
-            }
-            Ok(vec![
-                Change::DraftsPosted(posted),
-                Change::DraftsEnded(cancelled),
-            ])
-        });
-        letting_go.await
     }
 }

@@ -7,11 +7,13 @@ pub mod account;
 pub mod arrivals;
 pub mod bid_files;
 mod bids;
+mod drafts;
 pub mod dropping;
 mod feed;
 mod listing;
 pub mod loads;
 mod news;
+mod other_versions;
 mod profiles;
 mod reading;
 pub mod sending;
@@ -41,8 +43,10 @@ use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Instant, Time, Window};
 use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, timing};
+use other_versions::OtherVersions;
 use parking_lot::Mutex;
 use profiles::ListedProfiles;
+use reading::Wanted;
 use standing::StandingBids;
 use std::{
     collections::BTreeMap,
@@ -81,8 +85,8 @@ pub enum Duty {
     Errand,
 }
 
-/// The events of a page, by its market and its summary.
-type DecodedPage = ((String, Summary), Arc<[Told]>);
+/// The events of a page, by its market, its summary and the store's count of rewrites.
+type DecodedPage = ((String, Summary, u64), Arc<[Told]>);
 
 /// What the agent has from its first moment.
 pub struct AgentContext {
@@ -103,8 +107,7 @@ pub struct AgentContext {
     is_unknown: AtomicBool,
     /// Counts whatever changes a bid's status, and new links, since we may have missed such a thing.
     bids_revision: Arc<AtomicU64>,
-    /// The earliest round whose events a reader has asked for.
-    events_wanted_from: watch::Sender<u64>,
+    wanted: watch::Sender<Wanted>,
     last_page: Mutex<Option<DecodedPage>>,
     /// Held while a second client runs, since two for one market would open the same journals.
     other_market: tokio::sync::Mutex<()>,
@@ -144,7 +147,8 @@ pub struct Membership {
     focus: Focus,
     /// The window that took bids when the operators welcomed it.
     joined: Window,
-    events_wanted_from: watch::Sender<u64>,
+    wanted: watch::Sender<Wanted>,
+    other_versions: OtherVersions,
     empty_results: Mutex<BTreeMap<Window, Results>>,
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
     signing: RwLock<()>,
@@ -190,8 +194,12 @@ impl AgentContext {
     pub async fn open(host: Host, config: Config, home: Option<&Path>) -> Result<Self> {
         let store = Store::open(&host, config.first_key()).await?;
         let roll = home.map(|it| Roll::in_folder(it, config.first_key()));
+        Self::on(host, config, store, roll.unwrap_or_default())
+    }
+
+    fn on(host: Host, config: Config, store: Store, roll: Roll) -> Result<Self> {
         Ok(Self {
-            tokens: TokenKeeper::open(host.clone(), store.clone(), roll.unwrap_or_default())?,
+            tokens: TokenKeeper::open(host.clone(), store.clone(), roll)?,
             tombstones: TombstoneKeeper::new(host.clone(), store.clone()),
             store,
             account: OwnAccount::of(&host, &config),
@@ -202,7 +210,7 @@ impl AgentContext {
             bidder: watch::Sender::new(None),
             is_unknown: AtomicBool::new(false),
             bids_revision: Arc::default(),
-            events_wanted_from: watch::Sender::new(u64::MAX),
+            wanted: watch::Sender::new(Wanted::NOTHING),
             last_page: Mutex::default(),
             could_start: OnceLock::new(),
             other_market: Default::default(),
@@ -228,7 +236,13 @@ impl AgentContext {
 
     /// Under the version of the earliest round that is open.
     pub async fn bidder(&self) -> Result<Arc<Bidder>, Problem> {
-        let bidder = self.welcomed().await?;
+        let mut bidder = self.welcomed().await?;
+        // The calendar may be ahead of the task that changes versions.
+        let open = bidder.calendar().open.round;
+        if bidder.client.rules().of(open).first_round > bidder.first_round {
+            let present = self.host.timeout(TIMEOUT, bidder.under(open)).await;
+            bidder = present.ok_or_else(Problem::unreachable)??;
+        }
         check_meant(&bidder)?;
         Ok(bidder)
     }
@@ -312,14 +326,14 @@ impl AgentContext {
 
     async fn serve(&self, client: Client, focus: Focus, duty: Duty) -> Result<Infallible> {
         let bidder = self.enter(&client, focus).await?;
+        bidder.find_other_versions();
         tokio::select! {
             biased;
             outcome = self.bid_under_each_version(bidder.clone(), duty) => outcome,
-            outcome = bidder.follow() => outcome,
-            never = client.keep_time() => match never {},
+            outcome = bidder.read_on() => outcome,
             never = client.stay_ready(), if duty == Duty::Standing => match never {},
-            outcome = bidder.follow_listings() => outcome,
-            outcome = bidder.fill() => outcome,
+            outcome = self.attend_other_versions(&bidder) => outcome,
+            outcome = bidder.end_cancelled_drafts() => outcome,
         }
     }
 
@@ -372,7 +386,8 @@ impl AgentContext {
             market,
             focus,
             joined,
-            events_wanted_from: self.events_wanted_from.clone(),
+            wanted: self.wanted.clone(),
+            other_versions: OtherVersions::default(),
             empty_results: Mutex::default(),
             signing: RwLock::default(),
             listed_profiles: ListedProfiles::default(),

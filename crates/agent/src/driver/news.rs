@@ -20,6 +20,9 @@ use bulkhead_protocol::{
 use rangemap::RangeSet;
 use std::{convert::Infallible, sync::Arc};
 
+/// After a longer absence, the pages of past listings are made when their rounds are read. Each takes a sync.
+const PAGES_AT_ONCE: usize = 16;
+
 impl Bidder {
     pub fn may_post(&self) -> bool {
         self.client.program().form.may_post(self.client.party())
@@ -104,7 +107,8 @@ impl Bidder {
             return Ok(());
         }
         let update = self.client.loads_since(seen, at_least).await?;
-        let mut reading = self.without_awards(seen, &update).await?;
+        let mut reading = Reading::default();
+        let is_long = update.news.len() > PAGES_AT_ONCE;
         let mut listings = Listings {
             round: update.round,
             ended: Vec::new(),
@@ -115,7 +119,11 @@ impl Bidder {
         };
         for news in &update.news {
             let ended = self.ended_loads(news).await?;
-            reading.pages.extend(self.keep_ends(news, &ended).await?);
+            if is_long && !ended.is_empty() && news.round < self.awaited.borrow().round {
+                reading.unpaged.push(news.round);
+            } else {
+                reading.pages.extend(self.keep_ends(news, &ended).await?);
+            }
             listings.ended.extend(ended);
             let replaced = news.ends.iter().filter(|it| it.ending == Ending::Replaced);
             let replaced = replaced.map(|it| (it.load.id, it.load.reference.clone()));
@@ -126,6 +134,9 @@ impl Bidder {
                 .began
                 .push(self.listed_load(&live.load, live.last_run).await?);
         }
+        let quiet = self.without_awards(seen, &update, &reading.unpaged);
+        let quiet = quiet.await?;
+        reading.extend(quiet);
         let changes = vec![Change::Listed(listings), Change::Read(reading)];
         // Another task may have read them meanwhile.
         let is_next = |state: &State| state.market.loads.listed == seen;
@@ -134,13 +145,10 @@ impl Bidder {
             .await
     }
 
-    /// Makes the page of a listing again.
-    pub(super) async fn reread_news(&self, round: u64) -> Result<()> {
-        let update = self.client.loads_since(round - 1, round).await?;
-        if let Some(news) = update.news.iter().find(|it| it.round == round) {
-            self.keep_ends(news, &self.ended_loads(news).await?).await?;
-        }
-        Ok(())
+    /// Makes the page of a listing whose ends the state has already.
+    pub(super) async fn read_ends(&self, round: u64) -> Result<Option<(Page, Summary)>> {
+        let news = self.client.news_of(round).await?;
+        self.keep_ends(&news, &self.ended_loads(&news).await?).await
     }
 
     async fn keep_ends(&self, news: &News, ended: &[Load]) -> Result<Option<(Page, Summary)>> {
@@ -152,7 +160,12 @@ impl Bidder {
     }
 
     /// The rounds that this update shows to have had no award for the party.
-    async fn without_awards(&self, seen: u64, update: &LoadUpdate) -> Result<Reading> {
+    async fn without_awards(
+        &self,
+        seen: u64,
+        update: &LoadUpdate,
+        unpaged: &[u64],
+    ) -> Result<Reading> {
         let mut busy = RangeSet::new();
         if let Some(rounds) = update.unchained.as_ref().filter(|it| !it.is_empty()) {
             busy.insert(*rounds.start()..rounds.end().saturating_add(1));
@@ -173,6 +186,8 @@ impl Bidder {
                 busy.insert(run.round..run.round + 1);
             }
         }
+        let mut eventful = busy.clone();
+        eventful.extend(unpaged.iter().map(|&round| round..round + 1));
         let mut reading = Reading::default();
         for (version, version_end) in self.versions_from(seen).await? {
             let rounds = seen.max(version.first_round)..update.round.min(version_end);
@@ -180,9 +195,9 @@ impl Bidder {
                 continue;
             }
             let quiet = busy.gaps(&rounds).map(ids_of_rounds);
-            if Confirming::of(version.interface()).is_some() {
-                reading.with_all_awards.extend(quiet);
-            } else {
+            reading.with_all_awards.extend(quiet);
+            if Confirming::of(version.interface()).is_none() {
+                let quiet = eventful.gaps(&rounds).map(ids_of_rounds);
                 reading.with_all_events.extend(quiet);
             }
         }

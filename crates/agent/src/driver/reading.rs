@@ -2,7 +2,8 @@
 //!
 //! [`Bidder::follow`] reads each window as it is published, from the open round on. [`Bidder::fill`] reads the past
 //! beside it, so that no offer waits for that. It leaves out the rounds in which, by the party's
-//! [news](super::news), there was nothing for it.
+//! [news](super::news), there was nothing for it. It begins with the latest, which a list shows first, and with those
+//! that a reader is waiting for.
 //!
 //! A window's pages are on disk before the state names them, and the state before anybody is shown them. So a crash
 //! can only make the agent read a window again, which gives the same events with the same ids.
@@ -34,6 +35,31 @@ const ROUNDS_AT_ONCE: usize = 16;
 /// Results that have nothing for the party are not kept on disk. So many stay in memory.
 const EMPTY_WINDOWS_MAX: usize = 64;
 
+/// For each feed, the earliest round that a reader has asked for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Wanted {
+    pub awards: u64,
+    pub events: u64,
+}
+
+impl Wanted {
+    pub const NOTHING: Self = Self {
+        awards: u64::MAX,
+        events: u64::MAX,
+    };
+}
+
+/// These rounds, by turns the earliest that is left from `first` on, and the latest.
+fn by_urgency(mut rounds: BTreeSet<u64>, first: u64) -> impl Iterator<Item = u64> {
+    let mut is_readers_turn = false;
+    std::iter::from_fn(move || {
+        is_readers_turn = !is_readers_turn;
+        let awaited = rounds.range(first..).next().filter(|_| is_readers_turn);
+        let round = *awaited.or(rounds.last())?;
+        rounds.take(&round)
+    })
+}
+
 /// Where to read on, if `unread` follows the last window that was read.
 pub(super) fn resume_at(unread: Window, open: Window) -> Window {
     if unread.round + LAG_ROUNDS_MAX < open.round {
@@ -44,7 +70,17 @@ pub(super) fn resume_at(unread: Window, open: Window) -> Window {
 
 impl Bidder {
     /// Ends only if the disk fails, or results cannot be read.
-    pub(super) async fn follow(&self) -> Result<Infallible> {
+    pub(super) async fn read_on(&self) -> Result<Infallible> {
+        tokio::select! {
+            biased;
+            outcome = self.follow() => outcome,
+            never = self.client.keep_time() => match never {},
+            outcome = self.follow_listings() => outcome,
+            outcome = self.fill() => outcome,
+        }
+    }
+
+    async fn follow(&self) -> Result<Infallible> {
         loop {
             let window = resume_at(*self.awaited.borrow(), self.calendar().open);
             self.awaited
@@ -64,9 +100,9 @@ impl Bidder {
     }
 
     /// Reads each past round that may have awards, and each that a reader of events is waiting for.
-    pub(super) async fn fill(&self) -> Result<Infallible> {
+    async fn fill(&self) -> Result<Infallible> {
         let mut awaited = self.awaited.subscribe();
-        let mut wanted = self.events_wanted_from.subscribe();
+        let mut wanted = self.wanted.subscribe();
         // An operator that was away may have brought what was lost.
         let lost = self.store.state().market.history.lost().clone();
         let lost = BTreeSet::from_iter(lost.iter().map(|it| it.round));
@@ -78,9 +114,9 @@ impl Bidder {
                 self.follow_chain(end.saturating_sub(BACKLOG_ROUNDS))
                     .await?;
             }
-            let first_wanted = *wanted.borrow_and_update();
+            let Wanted { awards, events } = *wanted.borrow_and_update();
             let mut rounds = self.missing(Feed::Awards, 0..end);
-            rounds.extend(self.missing(Feed::Events, first_wanted..end));
+            rounds.extend(self.missing(Feed::Events, events..end));
             if rounds.is_empty() && !std::mem::replace(&mut has_asked_for_lost, true) {
                 rounds.clone_from(&lost);
             }
@@ -90,7 +126,18 @@ impl Bidder {
                     _ = awaited.changed() => {}
                     _ = wanted.changed() => {}
                 }
-            } else if !self.read_rounds(rounds, patience).await? {
+                continue;
+            }
+            let rounds = by_urgency(rounds, awards.min(events));
+            let has_read_all = tokio::select! {
+                biased;
+                outcome = self.read_rounds(rounds, patience) => outcome?,
+                _ = wanted.changed() => {
+                    has_asked_for_lost = false;
+                    continue;
+                }
+            };
+            if !has_read_all {
                 patience = patience.saturating_add(TIMEOUT);
                 self.host.sleep(timing::RESEND_MIN).await;
             }
@@ -103,7 +150,11 @@ impl Bidder {
     }
 
     /// Says whether it has read them all. One that the operators cannot give now must not hide the later ones.
-    async fn read_rounds(&self, rounds: BTreeSet<u64>, patience: Duration) -> Result<bool> {
+    async fn read_rounds(
+        &self,
+        rounds: impl Iterator<Item = u64>,
+        patience: Duration,
+    ) -> Result<bool> {
         let read = async |round| {
             let outcome = self.host.timeout(patience, self.read_round(round)).await?;
             let warn =
@@ -142,6 +193,10 @@ impl Bidder {
             let (results, _) = version.fetch_results(window).await?;
             reading.extend(version.read(window, &results).await?);
         }
+        if self.store.state().market.history.is_unpaged(round) {
+            reading.pages.extend(self.read_ends(round).await?);
+            reading.paged.push(round);
+        }
         Ok(reading)
     }
 
@@ -161,7 +216,7 @@ impl Bidder {
         let due_ms = || self.time_of(window).unix_micros / 1_000;
         let seconds = results.closed_ms.unwrap_or_else(due_ms) / 1_000;
         let mut reading = Reading::default();
-        let events = {
+        let mut events = {
             let state = self.store.state();
             let told = Stage {
                 rule: &self.description,
@@ -181,7 +236,8 @@ impl Bidder {
             }
             told.events()
         };
-        self.end_drafts_like(&events).await?;
+        self.end_postings(offers.as_ref().unwrap_or(results), &mut events)
+            .await?;
         let page = Page::stage(round, stage);
         reading.pages.extend(self.keep_events(page, events).await?);
         let ids = ids_through(round, stage, self.stages());
@@ -204,22 +260,6 @@ impl Bidder {
             self.keep(Shelf::Events, page, &events).await?;
         }
         Ok(Some((page, Summary::of(&events))))
-    }
-
-    /// No news tells of an award from before loads had ids.
-    async fn end_drafts_like(&self, events: &[Event]) -> Result<()> {
-        let awards = events.iter().filter_map(Event::award);
-        let awards = Vec::from_iter(awards.filter(|it| it.load.is_none()));
-        if awards.is_empty() {
-            return Ok(());
-        }
-        let ending = self.store.change(|state| {
-            let ended =
-                Vec::from_iter(awards.iter().flat_map(|it| state.market.loads.ended_by(it)));
-            let change = (!ended.is_empty()).then_some(Change::DraftsEnded(ended));
-            Ok(Vec::from_iter(change))
-        });
-        ending.await
     }
 
     /// A window's results, once the agent has passed it. To ask for them makes no event.
@@ -331,10 +371,18 @@ impl Bidder {
     /// Whether the folder has the awards of every window that was over when the agent joined, and of every round
     /// since that the operators are sure to have computed.
     pub fn has_all_awards(&self) -> bool {
+        self.first_round_with_all_awards() == Some(0)
+    }
+
+    /// The same, from some round on. `None` until it has the latest.
+    pub(super) fn first_round_with_all_awards(&self) -> Option<u64> {
         let computed = self.calendar().open.round.saturating_sub(BACKLOG_ROUNDS);
         let awaited = *self.awaited.borrow();
-        let due = 0..computed.max(awaited.round);
+        if awaited < self.joined || !self.has_copied_other_versions() {
+            return None;
+        }
         let history = &self.store.state().market.history;
-        awaited >= self.joined && history.missing(Feed::Awards, due).is_empty()
+        let missing = history.missing(Feed::Awards, 0..computed.max(awaited.round));
+        Some(missing.last().map_or(0, |it| it.end))
     }
 }

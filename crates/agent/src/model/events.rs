@@ -4,7 +4,7 @@ use super::{
     awards::Award,
     confirming::{Confirming, OFFERED, WINNER},
     export,
-    loads::{Load, LoadState, Loads, Run},
+    loads::{Load, LoadState, Loads},
     page::Page,
     program::Description,
     recognition::is_award_under,
@@ -118,14 +118,31 @@ impl Event {
             _ => None,
         }
     }
+
+    /// The award or offer that it is about.
+    pub fn subject_mut(&mut self) -> Option<&mut Award> {
+        match &mut self.news {
+            News::AwardOffered(award)
+            | News::AwardDropped(award)
+            | News::AwardMade(award)
+            | News::AwardUnknown(award) => Some(award),
+            _ => None,
+        }
+    }
+
+    /// Tells it from the other events of its market. An award that was imported may lack its true key.
+    pub fn identity(&self) -> String {
+        let place = |it: &Award| format!("{}-{}-{}", it.round, it.stage, it.auction);
+        self.award().map_or_else(|| self.key.clone(), place)
+    }
 }
 
 /// Gives a page's events their ids.
 pub fn number(page: Page, mut events: Vec<Event>) -> Result<Vec<Event>> {
     ensure!(
-        events.len() <= Page::EVENTS_MAX,
+        events.len() <= page.room(),
         "a party can have {} events in one stage",
-        Page::EVENTS_MAX
+        page.room()
     );
     for (id, event) in (page.start() + 1..).zip(&mut events) {
         event.id = id;
@@ -136,10 +153,19 @@ pub fn number(page: Page, mut events: Vec<Event>) -> Result<Vec<Event>> {
     Ok(events)
 }
 
-/// An event that has been told keeps its words, although a profile or a schedule has changed since.
+/// An event that has been told keeps its words, although a profile or a schedule has changed since. It only gains
+/// a reference that an earlier release has left out.
 pub fn as_first_told(events: Vec<Event>, told: Vec<Event>) -> Vec<Event> {
     let mut told = BTreeMap::from_iter(told.into_iter().map(|it| (it.key.clone(), it)));
-    let first_told = |event: Event| told.remove(&event.key).unwrap_or(event);
+    let first_told = |mut event: Event| {
+        let Some(mut first) = told.remove(&event.key) else {
+            return event;
+        };
+        if let Some((old, new)) = first.subject_mut().zip(event.subject_mut()) {
+            old.reference = old.reference.take().or(new.reference.take());
+        }
+        first
+    };
     events.into_iter().map(first_told).collect()
 }
 
@@ -201,13 +227,7 @@ impl Stage<'_> {
                     outputs.extend(some.clone());
                 }
             }
-            let reference = self.loads.reference_in(
-                result.load,
-                Run {
-                    round: self.results.round,
-                    auction: result.auction,
-                },
-            );
+            let reference = result.load.and_then(|id| self.loads.reference_of(id));
             let award = Award {
                 id: 0,
                 time: self.time.clone(),

@@ -2,13 +2,13 @@
 
 use super::{
     events::{Event, LostRound},
-    page::{Page, Source, ids_of_rounds, round_at},
+    page::{Page, Source, ids_of_rounds, last_page_before, position_after, round_at},
 };
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::{Bound, Range},
+    ops::Range,
 };
 
 /// The party's chain of ends and wins shows which rounds have awards. An offer that was dropped is in no chain.
@@ -33,6 +33,8 @@ pub struct History {
     with_all_awards: RangeSet<u64>,
     /// The ids among which no event is.
     with_all_events: RangeSet<u64>,
+    /// The rounds whose listings have ended some loads, and have no page yet.
+    unpaged: RangeSet<u64>,
     /// These count as read, and are asked for once more at each start.
     lost: BTreeSet<LostRound>,
     /// How many clusters came before the one whose rounds these are. Only a folder of an earlier release can be behind.
@@ -47,6 +49,10 @@ pub struct Reading {
     pub with_all_awards: Vec<Range<u64>>,
     /// Ids among which it has every event, and so every award.
     pub with_all_events: Vec<Range<u64>>,
+    /// Rounds whose listings' ends are known, and whose pages are left for later.
+    pub unpaged: Vec<u64>,
+    /// Those whose pages have been made since.
+    pub paged: Vec<u64>,
     pub lost: Vec<LostRound>,
     pub found: Vec<LostRound>,
 }
@@ -78,6 +84,8 @@ impl Reading {
         self.pages.extend(other.pages);
         self.with_all_awards.extend(other.with_all_awards);
         self.with_all_events.extend(other.with_all_events);
+        self.unpaged.extend(other.unpaged);
+        self.paged.extend(other.paged);
         self.lost.extend(other.lost);
         self.found.extend(other.found);
     }
@@ -121,6 +129,12 @@ impl History {
         for ids in reading.with_all_awards.into_iter().filter(is_some) {
             self.with_all_awards.insert(ids);
         }
+        for round in reading.unpaged {
+            self.unpaged.insert(round..round + 1);
+        }
+        for round in reading.paged {
+            self.unpaged.remove(round..round + 1);
+        }
         self.lost.extend(reading.lost);
         self.lost.retain(|it| !reading.found.contains(it));
     }
@@ -144,6 +158,10 @@ impl History {
         self.pages.contains_key(&page)
     }
 
+    pub fn is_unpaged(&self, round: u64) -> bool {
+        self.unpaged.contains(&round)
+    }
+
     /// The highest id that the folder has, or 0.
     pub fn latest(&self, feed: Feed) -> u64 {
         let mut ids = self.pages.values().rev().map(|it| it.last(feed));
@@ -152,7 +170,7 @@ impl History {
 
     /// The position after all that has been read.
     pub fn end(&self) -> u64 {
-        let end = self.with_all_events.last().map_or(0, |ids| ids.end);
+        let end = self.with_all_events.last().map_or(0, position_after);
         end.max(self.latest(Feed::Events))
     }
 
@@ -160,7 +178,7 @@ impl History {
     pub fn next_stage(&self) -> (u64, u8) {
         let end = self.with_all_events.last().map_or(0, |ids| ids.end);
         match Page::of(end).source() {
-            Source::Import => (0, 0),
+            Source::Import | Source::Late => (0, 0),
             Source::Listing { round } => (round, 0),
             Source::Stage { round, stage } => (round, stage),
         }
@@ -185,6 +203,7 @@ impl History {
         let is_next = match page.source() {
             // A listing is read before its round's results.
             Source::Listing { round } if round <= listed => page.start() <= horizon,
+            Source::Late => Page::of(page.start()).start() <= horizon,
             _ => page.start() < horizon && self.whole(feed).contains(&page.start()),
         };
         is_next.then_some(page)
@@ -208,11 +227,7 @@ impl History {
 
     /// The last page that has an award, and may have one with a lower id than this.
     pub fn awards_before(&self, id: u64) -> Option<Page> {
-        let earlier = (
-            Bound::Unbounded,
-            Bound::Included(Page::of(id.checked_sub(2)?)),
-        );
-        let mut pages = self.pages.range(earlier);
+        let mut pages = self.pages.range(..=last_page_before(id)?);
         let (&page, _) = pages.rfind(|(_, summary)| summary.last_award > 0)?;
         Some(page)
     }

@@ -232,6 +232,12 @@ impl Row {
         Ok(read)
     }
 
+    /// A load that is known only by its award has its poster among them too.
+    fn has_parameters_of(&self, load: &Load) -> bool {
+        let own = self.parameters.as_ref().and_then(Value::as_object);
+        own.is_some_and(|own| own.iter().all(|(name, it)| load.parameters[name] == *it))
+    }
+
     fn complaint(&self, error: String) -> Complaint {
         Complaint {
             row: self.row,
@@ -352,9 +358,7 @@ impl Request {
                         ));
                     }
                     // This is a file that is sent once more.
-                    Effect::TendersAgain(reason)
-                        if row.parameters.as_ref() == Some(&load.parameters) =>
-                    {
+                    Effect::TendersAgain(reason) if row.has_parameters_of(&load) => {
                         plan.pass_over(row, reason);
                         continue;
                     }

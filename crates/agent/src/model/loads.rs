@@ -102,8 +102,6 @@ pub enum LoadState {
 pub struct Draft {
     pub load: Load,
     pub inputs: Map<String, Value>,
-    /// The first round in which it may have been awarded without that release knowing.
-    pub unread_round: u64,
 }
 
 /// What the party has signed under one reference since the last listing.
@@ -147,8 +145,6 @@ pub struct Loads {
     /// The ids and references of those that have ended and still have their parameters, the earliest first.
     whole: VecDeque<(Option<u64>, Reference)>,
     pub drafts: BTreeMap<Reference, Draft>,
-    /// By round and auction, the references of an earlier release's last postings, which run without a load.
-    pub earlier_postings: BTreeMap<u64, BTreeMap<u32, Reference>>,
 }
 
 /// What posting a reference would do.
@@ -164,6 +160,16 @@ pub enum Effect {
 impl LoadState {
     pub fn is_live(self) -> bool {
         matches!(self, Self::Waiting | Self::Open)
+    }
+
+    /// How strongly it speaks against posting the reference again.
+    fn gravity(self) -> u8 {
+        match self {
+            Self::Draft | Self::Waiting | Self::Open | Self::Expired | Self::Refused => 0,
+            Self::Cancelled => 1,
+            Self::Ran | Self::Unknown => 2,
+            Self::Awarded => 3,
+        }
     }
 
     /// Whether the load has ended, and has surely left its freight without a truck from here or elsewhere.
@@ -201,6 +207,21 @@ impl Load {
             cancel_requested: false,
             pending: false,
         }
+    }
+
+    /// That of a posting, which an earlier release ran without a load. `None` if the award names none.
+    pub fn awarded_by(award: &Award) -> Option<Self> {
+        let reference = Reference::new(award.reference.as_deref()?).ok()?;
+        let deployment = award.deployment.clone();
+        let parameters = award.parameters.clone();
+        Some(Self {
+            state: LoadState::Awarded,
+            run: Some(Run {
+                round: award.round,
+                auction: award.auction,
+            }),
+            ..Self::new(reference, deployment, parameters, Span::default())
+        })
     }
 
     /// As a round's listing has left it. `None` if another has taken its place, which is no end for its freight.
@@ -299,11 +320,9 @@ impl Load {
 }
 
 impl Loads {
-    /// That of the party's own auction.
-    pub fn reference_in(&self, load: Option<u64>, run: Run) -> Option<&str> {
-        let earlier = || self.earlier_postings.get(&run.round)?.get(&run.auction);
-        let reference = load.and_then(|id| self.references.get(&id));
-        reference.or_else(earlier).map(Reference::as_str)
+    /// `None` unless the load is the party's own.
+    pub fn reference_of(&self, id: u64) -> Option<&str> {
+        self.references.get(&id).map(Reference::as_str)
     }
 
     pub fn take_in(&mut self, listings: Listings) {
@@ -439,50 +458,27 @@ impl Loads {
             .filter_map(|reference| self.get(reference, unlisted))
     }
 
-    /// What an award of an auction without a load has made of the drafts, which an earlier release posted in that way.
-    pub fn ended_by(&self, award: &Award) -> Vec<Load> {
-        let run = Some(Run {
-            round: award.round,
-            auction: award.auction,
-        });
-        if let Some(reference) = award
-            .reference
-            .as_deref()
-            .and_then(|it| Reference::new(it).ok())
-        {
-            let known = self.drafts.get(&reference).map(|it| it.load.clone());
-            let posting = || {
-                Load::new(
-                    reference.clone(),
-                    award.deployment.clone(),
-                    award.parameters.clone(),
-                    Span::default(),
-                )
+    /// What this market is to show of an end that came before its loads, or in another market. `None` if it knows
+    /// as much already, or has had a load under that reference since.
+    pub fn ended_elsewhere(&self, ended: &Load) -> Option<Load> {
+        let draft = self.drafts.get(&ended.reference).map(|it| &it.load);
+        let is_as_good = |known: &Load| {
+            let is_later = match known.state {
+                LoadState::Refused => false,
+                LoadState::Expired if draft.is_some() => false,
+                _ => known.id.is_some(),
             };
-            let is_ended = self
-                .latest
-                .get(&reference)
-                .is_some_and(|it| !it.state.is_unsold());
-            let awarded = Load {
-                state: LoadState::Awarded,
-                run,
-                ..known.unwrap_or_else(posting)
-            };
-            return Vec::from_iter((!is_ended).then_some(awarded));
-        }
-        // An award's parameters name the poster too.
-        let is_like = |draft: &&Draft| {
-            let mut fields = draft.load.parameters.as_object().into_iter().flatten();
-            draft.unread_round <= award.round
-                && fields.all(|(name, value)| award.parameters[name] == *value)
+            is_later || known.state.gravity() >= ended.state.gravity()
         };
-        let unknown = |draft: &Draft| Load {
-            state: LoadState::Unknown,
-            reason: Some("an auction just like it was awarded".into()),
-            run,
-            ..draft.load.clone()
-        };
-        self.drafts.values().filter(is_like).map(unknown).collect()
+        let known = self.latest.get(&ended.reference);
+        (ended.state.gravity() > 0 && !known.is_some_and(is_as_good)).then(|| Load {
+            id: None,
+            ended_in: None,
+            state: ended.state,
+            reason: ended.reason.clone(),
+            run: ended.run,
+            ..draft.unwrap_or(ended).clone()
+        })
     }
 }
 

@@ -8,6 +8,7 @@ pub mod awards;
 pub mod bids;
 pub mod confirming;
 pub mod digits;
+pub mod earlier_postings;
 pub mod events;
 pub mod export;
 pub mod history;

@@ -2,12 +2,16 @@
 //!
 //! A round has a *page* for its listing, which ends loads, and one for each stage. An event's id is its page's number
 //! and its place there. No folder counts anything, so a reader's last id means the same to every folder of its party.
+//!
+//! Only what a folder copies from another market has no place in the record. It goes [late](Page::late_after) on the
+//! last page that has been read.
 
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// One less than this many events fit on a page.
 const PAGE_IDS: u64 = 1 << 20;
+/// From here on, a page's ids are for late events.
+const FIRST_LATE: u64 = PAGE_IDS / 2;
 /// A rule has 255 stages at most. Ids stay below 2^53, which JavaScript needs, for 33 million rounds.
 const ROUND_IDS: u64 = 256 * PAGE_IDS;
 /// The ids from here to round 0 are for [`Page::imported`]. Earlier releases gave out the ones below.
@@ -22,6 +26,8 @@ pub struct Page(u64);
 pub enum Source {
     /// A folder of an earlier release had them, and they have no place in this market's record.
     Import,
+    /// Another market's, which the folder has read since.
+    Late,
     Listing {
         round: u64,
     },
@@ -32,8 +38,6 @@ pub enum Source {
 }
 
 impl Page {
-    pub const EVENTS_MAX: usize = PAGE_IDS as usize - 1;
-
     /// `None` beyond the last of those that come before round 0.
     pub fn imported(number: u64) -> Option<Self> {
         Some(Self(FIRST_IMPORTED + number * PAGE_IDS)).filter(|it| it.0 < ROUND_IDS)
@@ -48,7 +52,21 @@ impl Page {
         Self(Self::listing(round).0.saturating_add(offset))
     }
 
-    /// The page that an event with this id is on, or would be.
+    /// For events that come after this position, and before the next page of the record.
+    pub fn late_after(position: u64) -> Self {
+        Self(position.max(Self::of(position).0 + FIRST_LATE))
+    }
+
+    /// How many events fit on it.
+    pub fn room(self) -> usize {
+        let end = match self.source() {
+            Source::Import | Source::Late => PAGE_IDS,
+            Source::Listing { .. } | Source::Stage { .. } => FIRST_LATE,
+        };
+        (end - 1 - self.0 % PAGE_IDS) as usize
+    }
+
+    /// The page of the record that an event with this id is on, or would be.
     pub fn of(id: u64) -> Self {
         Self(id - id % PAGE_IDS)
     }
@@ -62,6 +80,9 @@ impl Page {
         let Some(round) = (self.0 / ROUND_IDS).checked_sub(1) else {
             return Source::Import;
         };
+        if self.0 % PAGE_IDS >= FIRST_LATE {
+            return Source::Late;
+        }
         match (self.0 % ROUND_IDS / PAGE_IDS).checked_sub(1) {
             Some(stage) => Source::Stage {
                 round,
@@ -69,6 +90,24 @@ impl Page {
             },
             None => Source::Listing { round },
         }
+    }
+}
+
+/// Whether the event with this id follows from this market's record.
+pub fn is_of_record(id: u64) -> bool {
+    !matches!(Page(id).source(), Source::Import | Source::Late)
+}
+
+/// No page that begins after this one has an event below this id.
+pub fn last_page_before(id: u64) -> Option<Page> {
+    id.checked_sub(2).map(Page)
+}
+
+/// The position of a reader that has the record's events up to the end of these ids, and may lack late ones.
+pub fn position_after(ids: &Range<u64>) -> u64 {
+    match Page(ids.end).source() {
+        Source::Stage { .. } => ids.end - FIRST_LATE,
+        _ => ids.end,
     }
 }
 

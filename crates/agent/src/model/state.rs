@@ -45,6 +45,17 @@ pub struct Market {
     pub orders: BTreeMap<u64, Orders>,
     /// The webhook's position. `None` stands for the moment at which the folder enters the market.
     pub delivered: Option<u64>,
+    /// By name, the markets that were other versions of this one's rule in format 12.
+    pub other_versions: BTreeMap<String, Copied>,
+}
+
+/// How much of another market this one shows.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Copied {
+    /// Its events up to this id of its own.
+    Until(u64),
+    /// It has ended.
+    All,
 }
 
 /// What the owner has left running under one version of the rule.
@@ -71,8 +82,10 @@ pub enum Change {
     Listed(Listings),
     /// The owner has posted these drafts.
     DraftsPosted(Vec<Reference>),
-    /// These drafts have come to an end that the exchange knows nothing of.
-    DraftsEnded(Vec<Load>),
+    /// These drafts and postings have come to ends that are in none of this market's news.
+    EndedElsewhere(Vec<Load>),
+    /// With the other market's name.
+    Copied(String, Copied),
     /// With the first round of their version.
     Standing(u64, Vec<StandingBid>),
     Following(u64, Followed),
@@ -142,7 +155,8 @@ impl State {
                     market.loads.drafts.remove(&reference);
                 }
             }
-            Change::DraftsEnded(loads) => loads.into_iter().for_each(|it| market.loads.put(it)),
+            Change::EndedElsewhere(loads) => loads.into_iter().for_each(|it| market.loads.put(it)),
+            Change::Copied(name, copied) => drop(market.other_versions.insert(name, copied)),
             Change::Standing(version, all) => {
                 market.orders.entry(version).or_default().standing = all
             }

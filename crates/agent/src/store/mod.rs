@@ -4,6 +4,8 @@
 //! it. Once the changes outweigh the snapshot, the next *generation* begins with a new one. So a folder is as large as
 //! what it knows, however long it has run.
 //!
+//! A market that the agent only reads has a state [beside](Store::beside) that, and shares the pages.
+//!
 //! What is large and never changes is on [`pages`] instead, which are read when they are asked for.
 
 mod pages;
@@ -19,7 +21,10 @@ use anyhow::{Context, Result, anyhow};
 use bulkhead_host::{Host, Journal};
 use bulkhead_primitives::PublicKey;
 use serde::{Serialize, de::DeserializeOwned};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::AtomicU64},
+};
 use tokio::sync::{Mutex, oneshot, watch};
 
 /// The changes may outweigh a small snapshot by so much.
@@ -31,13 +36,22 @@ pub struct Store(Arc<Shared>);
 
 struct Shared {
     host: Host,
-    /// How the names of its journals begin.
+    /// How the names of its state's journals begin.
     prefix: String,
     state: watch::Sender<State>,
     writer: Arc<Mutex<Writer>>,
-    /// The journals that hold pages. Only one may be open under a name, so each is used under this lock.
-    pages: Arc<Mutex<BTreeSet<String>>>,
+    pages: Arc<Pages>,
+    /// By market.
+    beside: Mutex<BTreeMap<String, Store>>,
     failure: watch::Sender<Option<String>>,
+}
+
+struct Pages {
+    prefix: String,
+    /// The journals that hold them. Only one may be open under a name, so each is used under this lock.
+    names: Arc<Mutex<BTreeSet<String>>>,
+    /// Counts those that were written in the place of others.
+    rewrites: AtomicU64,
 }
 
 struct Writer {
@@ -107,12 +121,44 @@ impl Store {
         let prefix = prefix_of(first_key);
         let mut names = BTreeSet::from_iter(host.journals().await?);
         names.retain(|name| name.starts_with(&prefix));
+        let pages = Pages {
+            prefix: prefix.clone(),
+            names: Arc::new(Mutex::new(names)),
+            rewrites: AtomicU64::new(0),
+        };
+        Self::open_state(host, prefix, Arc::new(pages)).await
+    }
+
+    /// The store in which another market is read. It begins with what this one knows of that.
+    pub async fn beside(&self, market: &str) -> Result<Self> {
+        let mut open = self.0.beside.lock().await;
+        if let Some(store) = open.get(market) {
+            return Ok(store.clone());
+        }
+        let prefix = format!("{}{market}-", self.0.prefix);
+        let store = Self::open_state(&self.0.host, prefix, self.0.pages.clone()).await?;
+        open.insert(market.into(), store.clone());
+        let known = self.state().other_markets.get(market).cloned();
+        let is_new = store.state().market.name.is_empty();
+        if let Some(mut market) = known.filter(|_| is_new) {
+            market.orders.clear();
+            let state = State {
+                market,
+                ..State::default()
+            };
+            store.replace(state).await?;
+        }
+        Ok(store)
+    }
+
+    async fn open_state(host: &Host, prefix: String, pages: Arc<Pages>) -> Result<Self> {
         let generation_of = |name: &String| {
             name.strip_prefix(&prefix)?
                 .strip_prefix("state-")?
                 .parse()
                 .ok()
         };
+        let names = host.journals().await?;
         let generations = BTreeSet::<u64>::from_iter(names.iter().filter_map(generation_of));
         let mut found = None;
         for generation in generations.into_iter().rev() {
@@ -146,7 +192,8 @@ impl Store {
             prefix,
             state: watch::Sender::new(state),
             writer: Arc::new(Mutex::new(writer)),
-            pages: Arc::new(Mutex::new(names)),
+            pages,
+            beside: Mutex::default(),
             failure: watch::Sender::new(None),
         })))
     }

@@ -6,6 +6,7 @@ use super::{Store, decode, encode};
 use crate::model::page::{Page, Source};
 use anyhow::Result;
 use serde::{Serialize, de::DeserializeOwned};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// What is kept of a page.
 #[derive(Clone, Copy)]
@@ -32,7 +33,12 @@ impl Store {
         } else {
             market
         };
-        format!("{}{market}-{shelf}-{:x}", self.0.prefix, page.start())
+        format!("{}{market}-{shelf}-{:x}", self.0.pages.prefix, page.start())
+    }
+
+    /// A page that has been read is the one on disk for as long as this stays the same.
+    pub fn rewrites(&self) -> u64 {
+        self.0.pages.rewrites.load(Relaxed)
     }
 
     /// `None` if it was never kept, or is damaged.
@@ -43,7 +49,7 @@ impl Store {
         page: Page,
     ) -> Option<T> {
         let name = self.name_of(market, shelf, page);
-        let names = self.0.pages.lock().await;
+        let names = self.0.pages.names.lock().await;
         if !names.contains(&name) {
             return None;
         }
@@ -66,10 +72,12 @@ impl Store {
     ) -> Result<()> {
         let name = self.name_of(market, shelf, page);
         let record = encode(value)?;
-        let mut names = self.0.pages.clone().lock_owned().await;
+        let mut names = self.0.pages.names.clone().lock_owned().await;
+        let pages = self.0.pages.clone();
         let host = self.0.host.clone();
         let writing = async move {
             if !names.insert(name.clone()) {
+                pages.rewrites.fetch_add(1, Relaxed);
                 host.destroy_journal(&name).await?;
             }
             let (mut journal, _) = host.open_journal(&name).await?;

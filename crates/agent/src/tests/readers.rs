@@ -161,6 +161,58 @@ fn a_new_folder_reads_only_the_rounds_in_which_it_has_an_award() {
     });
 }
 
+/// Finding 2123. Each round has an end, and only the latest have no volume in the operators' index.
+#[test]
+fn a_new_folder_posts_and_lists_its_latest_awards_before_it_has_read_its_past() {
+    in_market(1, Setup::default(), async |mut market| {
+        let shipper = market.folder(SHIPPER, "office").await;
+        let carrier = market.folder(CARRIER, "cab").await;
+        let load = json!({"parameters": {"miles": 1}});
+        for _ in 0..2 {
+            award_one(&mut market, &shipper, &carrier).await;
+            for _ in 0..32 {
+                let path = format!("loads/unsold-{}", market.window.round);
+                shipper.must("PUT", &path, load.clone()).await;
+                market.close(1).await;
+            }
+        }
+        award_one(&mut market, &shipper, &carrier).await;
+        let events = shipper.events_after(0).await;
+        for worker in workers(&market.exchange) {
+            let mut journals = worker.image().folders.into_keys();
+            if let Some(record) = journals.find(|it| it.contains("record-d0-r2-")) {
+                assert!(worker.rot(&record["journal-".len()..]));
+            }
+        }
+
+        let is_hidden = Arc::new(parking_lot::Mutex::new(true));
+        let hiding = is_hidden.clone();
+        let new = hearing(&market, SHIPPER, move |it| it.round > 34 || !*hiding.lock()).await;
+        assert_eq!(new.ask("PUT", "loads/PO-0", load.clone()).await.0, 409);
+        new.must("PUT", "loads/fresh?dry_run=true", load).await;
+        assert_eq!(
+            new.get("loads").await["counts"],
+            json!({"awarded": 3, "expired": 64})
+        );
+        assert_eq!(
+            column(&new.list("awards?limit=2").await, "/round"),
+            json!([69, 35])
+        );
+        assert_eq!(new.ask("GET", "awards?limit=3", Value::Null).await.0, 503);
+        let pages = new.machine.image().folders.into_keys();
+        assert!(pages.filter(|it| it.contains("-events-")).count() < 8);
+
+        // No copy of round 2's record is whole, so its news has come from the index.
+        let later = events
+            .iter()
+            .position(|it| it["data"]["ended_in"] == 4)
+            .unwrap();
+        *is_hidden.lock() = false;
+        let rest = new.events_after(id(&events[later])).await;
+        assert_eq!(told(&rest), told(&events[later + 1..]));
+    });
+}
+
 /// Finding 2125.
 #[test]
 fn an_idle_folder_does_not_grow() {

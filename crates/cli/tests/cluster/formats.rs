@@ -2,7 +2,8 @@
 #![cfg(target_os = "linux")]
 
 mod protocol_13;
-mod twelve;
+pub mod twelve;
+mod versions;
 
 use crate::{
     Expect, Running, Turn, bulkhead, files_in,

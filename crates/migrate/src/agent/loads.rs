@@ -15,9 +15,6 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 use std::collections::BTreeMap;
 
-/// The postings of so many of an archive's last rounds may have results that it lacks.
-const LAST_ROUNDS: u64 = 4;
-
 #[derive(Deserialize)]
 pub(super) struct Entry {
     load: Value,
@@ -82,9 +79,11 @@ pub(super) fn convert(load: Value) -> Result<Load> {
 }
 
 /// A reference was refused under every version of the rule once it had ended under any, so each market gets all the ends.
+/// It also gets the live loads of the versions that the owner has left, since the folder serves those no more.
 pub(super) async fn import(
     old: &(impl OldFolder + ?Sized),
     archive: &Archive,
+    archives: &[Archive],
     entries: &Entries,
     told: &[Told],
 ) -> Result<Loads> {
@@ -93,10 +92,7 @@ pub(super) async fn import(
     for entry in entries.values() {
         let load = convert(entry.load.clone())?;
         let reference = load.reference.clone();
-        if let Some(run) = load.run.filter(|_| entry.is_of(archive)) {
-            let postings = loads.earlier_postings.entry(run.round).or_default();
-            postings.insert(run.auction, reference.clone());
-        }
+        let is_left = |it: &Archive| it.successor.is_some() && entry.is_of(it);
         // Its agent may have stopped between an award and its note of that.
         let is_awarded = ended
             .get(&reference)
@@ -111,37 +107,19 @@ pub(super) async fn import(
             );
         } else if load.state != LoadState::Draft {
             ended.insert(reference, load);
-        } else if entry.is_of(archive) {
+        } else if entry.is_of(archive) || archives.iter().any(is_left) {
             ended.remove(&reference);
-            let draft = Draft {
-                load,
-                inputs: entry.inputs.clone(),
-                unread_round: entry.load["unread_round"].as_u64().unwrap_or(0),
-            };
+            let inputs = entry.inputs.clone();
+            let mut draft = Draft { load, inputs };
+            // Each version counted its own rounds.
+            if !entry.is_of(archive) {
+                draft.load.span.first_round = None;
+                draft.load.span.last_round = None;
+            }
             loads.drafts.insert(reference, draft);
         }
     }
     ended.into_values().for_each(|it| loads.put(it));
-    let last = archive
-        .files("postings")
-        .map(|it| it.round)
-        .max()
-        .unwrap_or(0);
-    for file in archive
-        .files("postings")
-        .filter(|it| it.round + LAST_ROUNDS > last)
-    {
-        let postings = files::archived(old, &file.path).await?.unwrap_or_default();
-        for posting in postings.as_array().into_iter().flatten() {
-            if let Some((auction, reference)) = posting["outcome"]["auction"]
-                .as_u64()
-                .zip(posting["reference"].as_u64())
-            {
-                let postings = loads.earlier_postings.entry(file.round).or_default();
-                postings.insert(auction as u32, reference.into());
-            }
-        }
-    }
     Ok(loads)
 }
 
@@ -178,13 +156,8 @@ async fn ended_postings(
         }
     }
     ended.retain(|_, load| load.state != LoadState::Expired);
-    let none = Loads::default();
-    for award in told.iter().filter_map(|it| it.event.award()) {
-        ended.extend(
-            none.ended_by(award)
-                .into_iter()
-                .map(|it| (it.reference.clone(), it)),
-        );
-    }
+    let awards = told.iter().filter_map(|it| it.event.award());
+    let awarded = awards.filter_map(Load::awarded_by);
+    ended.extend(awarded.map(|it| (it.reference.clone(), it)));
     Ok(ended)
 }

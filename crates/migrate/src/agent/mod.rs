@@ -86,7 +86,7 @@ pub async fn import(
     .await?;
     for archive in &archives {
         let mut market = archive.import(old, &store).await?;
-        market.loads = loads::import(old, archive, &loads, &told).await?;
+        market.loads = loads::import(old, archive, &archives, &loads, &told).await?;
         events::import(old, &party, archive, &told, &store, &mut market).await?;
         state.moves.extend(
             archive

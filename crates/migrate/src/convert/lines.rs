@@ -1,12 +1,30 @@
 //! In format 12 each version of a rule was a deployment, and they ran side by side. Each goes on as a market
 //! of its own, with all its rounds, parties and state.
 
-use crate::twelve::protocol::ledger::{Line, State};
+use crate::twelve::protocol::ledger::{Deployment, Line, State};
 use bulkhead_primitives::{DeploymentId, Party};
+use bulkhead_protocol::genesis::MigratedMarket;
 use std::collections::BTreeSet;
 
 /// For each deployment, the parties whose numbers a registrar gave out, there or in an earlier version.
 pub type Registered = Vec<BTreeSet<Party>>;
+
+/// An agent goes on reading the other versions of its rule, as it did.
+pub fn markets(deployments: &[Deployment]) -> Vec<MigratedMarket> {
+    let market = |deployment: &Deployment| {
+        let mut last_version = deployment.id;
+        while let Some(successor) = deployments[last_version as usize].successor() {
+            last_version = successor.id;
+        }
+        let open = deployment.first_open;
+        MigratedMarket {
+            name: deployment.program.name.clone(),
+            first_round_of_loads: open.round + u64::from(open.stage > 0),
+            last_version,
+        }
+    };
+    deployments.iter().map(market).collect()
+}
 
 /// Writes into each deployment and account what used to follow from the links between versions.
 pub fn dissolve(state: &mut State) -> Registered {

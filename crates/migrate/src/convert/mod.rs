@@ -17,7 +17,7 @@ mod signed;
 pub use bidder::*;
 pub use signed::*;
 #[cfg(not(target_family = "wasm"))]
-pub use {ledger::*, nodes::*};
+pub use {ledger::*, lines::markets, nodes::*};
 
 use bulkhead_primitives::codec;
 use serde::{Serialize, de::DeserializeOwned};

@@ -6,6 +6,7 @@ use bulkhead_protocol::{
     bidder::Reply,
     load::{News, NewsPart, NewsQuestion},
 };
+use bulkhead_records::news::NewsReader;
 use std::sync::Arc;
 
 /// What a question holds of its party's room while it is answered.
@@ -21,6 +22,7 @@ impl ShardServer {
         let server = self.clone();
         let telling = async move {
             let _room = room;
+            let mut reader = NewsReader::new(&server.records, account.clone());
             let mut all = Vec::new();
             let mut lost = Vec::new();
             let mut bytes = 0;
@@ -28,7 +30,7 @@ impl ShardServer {
                 let mut news = News::default();
                 if server.records.is_lost(server.first_window(round)) {
                     lost.push(round);
-                } else if let Some(kept) = server.news_of(&account, round).await {
+                } else if let Some(kept) = server.news_of(&account, &mut reader, round).await {
                     news = kept;
                 } else {
                     // A shorter answer would differ from those of the operators that have the record.
@@ -54,7 +56,12 @@ impl ShardServer {
         self.worker.host.spawn(telling).detach();
     }
 
-    async fn news_of(&self, account: &Arc<Account>, round: u64) -> Option<News> {
+    async fn news_of(
+        &self,
+        account: &Account,
+        reader: &mut NewsReader<'_>,
+        round: u64,
+    ) -> Option<News> {
         if let Some(loads) = self
             .worker
             .view()
@@ -63,10 +70,7 @@ impl ShardServer {
         {
             return Some(loads.news.get(&account.party).cloned().unwrap_or_default());
         }
-        // A question in debt is dropped, and one about many long records would then never be answered.
-        self.worker.host.sleep(account.debt()).await;
-        let window = self.first_window(round);
-        self.archive.news(window, account.clone()).await
+        reader.news(self.first_window(round)).await
     }
 
     fn link_to_round_before(&self, account: &Account, round: u64) -> News {

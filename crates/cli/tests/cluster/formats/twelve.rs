@@ -54,7 +54,7 @@ pub fn migrate(site: &Site, operators: Range<u8>, run: fn(&mut Command)) -> Stri
 }
 
 /// A later release may add fields, and change none.
-fn covers(new: &Json, old: &Json) -> bool {
+pub fn covers(new: &Json, old: &Json) -> bool {
     match (new, old) {
         (Json::Object(new), Json::Object(old)) => old
             .iter()
@@ -106,7 +106,7 @@ pub fn old_answers(site: &Site, name: &str) -> Vec<[String; 3]> {
     answers
 }
 
-fn assert_answers_as_before(site: &Site, name: &str, but: &[&str]) {
+pub fn assert_answers_as_before(site: &Site, name: &str, but: &[&str]) {
     for [folder, path, text] in old_answers(site, name) {
         // Postings are loads now, and the terms of an open one are no bid.
         let is_of_loads =
@@ -214,6 +214,11 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
         agent.until("/v1/awards", |it| covers(it, &json!([award])));
         agent.until("/v1/events", |it| covers(it, &events));
     }
+
+    away.until("/v1/awards", |it| it[0]["reference"] == "500");
+    // It has no list of references, and had that one awarded by hand.
+    let again = r#"{"parameters": {"miles": 5000}}"#;
+    assert_eq!(away.ask("PUT /v1/loads/500", again).0, 409);
 
     for rule in ["lane", "budget"] {
         site.run(&format!("admin close {rule} --round 10"))

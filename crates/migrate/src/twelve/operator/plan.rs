@@ -66,7 +66,6 @@ impl Plan {
              and run its `bulkhead roster update`"
         );
         check_records_are_stored(&old.ledger, &reports)?;
-        check_retired_versions_have_ended(&old.ledger)?;
 
         let image = convert::ledger(old.ledger.clone());
         let genesis = Genesis {
@@ -78,6 +77,7 @@ impl Plan {
                     checkpoints: 0,
                     ..old.ledger.epoch_ends()
                 }),
+                markets: convert::markets(old.ledger.deployments()),
             })),
             ..convert::genesis(old.ledger.genesis().clone())
         };
@@ -166,19 +166,6 @@ fn check_records_are_stored(
             ledger.deployments()[shard.window.deployment as usize]
                 .program
                 .name
-        );
-    }
-    Ok(())
-}
-
-/// Its parties have moved on, and their folders would not read the results of its last rounds.
-pub(super) fn check_retired_versions_have_ended(ledger: &old::ledger::Ledger) -> Result<()> {
-    for deployment in ledger.deployments() {
-        ensure!(
-            deployment.successor.is_none() || !deployment.retired || deployment.has_ended(),
-            "{} is retired for its successor, and has rounds left. Start every operator's nodes with the old \
-             release, close those rounds, and let the agents read them. Then every operator reports again",
-            deployment.program.name
         );
     }
     Ok(())

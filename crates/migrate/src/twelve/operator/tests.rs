@@ -376,19 +376,6 @@ fn a_round_that_has_closed_needs_an_honest_holder_of_its_record() {
 }
 
 #[test]
-fn a_version_that_is_retired_for_its_successor_must_end_first() {
-    let cluster = Cluster::unpack(REFOUNDED);
-    let plan = cluster.plan_from(0, 0, &cluster.reports(0..5)).unwrap();
-    let mut ledger = plan.old.ledger;
-    let check = super::plan::check_retired_versions_have_ended;
-    ledger.state.deployments[0].retired = true;
-    assert!(refusal(check(&ledger)).contains("lane is retired for its successor"));
-    let lane = &mut ledger.state.deployments[0];
-    lane.first_open.round = lane.first_future_round;
-    check(&ledger).unwrap();
-}
-
-#[test]
 fn an_operator_is_fenced_when_it_signs_joins_one_plan_only_and_leaves_no_seed_behind() {
     let cluster = Cluster::unpack(LATEST);
     let control = cluster.path("operator-0/control");

@@ -1,0 +1,276 @@
+//! What an earlier release has left of a poster's freight: drafts in its folder, and postings that ran without a load.
+//!
+//! The ledger keeps a reference from two awards only among one market's loads. So before the agent posts one, it
+//! reads every round from before the migration, here and in the rule's [other versions](super::other_versions).
+
+use super::{Bidder, TIMEOUT};
+use crate::model::{
+    bids::{BidStatus, judge},
+    earlier_postings::Postings,
+    events::Event,
+    history::Feed,
+    load_rows::{Intent, Request},
+    loads::{Load, LoadState, Span},
+    problem::{Kind, Problem},
+    results::Results,
+    state::{Change, State},
+};
+use anyhow::Result;
+use bulkhead_protocol::{ledger::OPEN_ROUNDS, load::Reference, timing};
+use serde_json::Value;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+};
+
+impl Bidder {
+    fn first_round_of_loads(&self) -> u64 {
+        let welcome = self.client.welcome();
+        let migration = welcome.genesis.migration.as_ref();
+        let market = migration.and_then(|it| it.markets.get(welcome.deployment as usize));
+        market.map_or(0, |it| it.first_round_of_loads)
+    }
+
+    /// Those that this folder has of the party's for a round. They were sent in the round before.
+    async fn postings_for(&self, round: u64) -> Result<Postings> {
+        let mut postings = Postings::default();
+        let shape = self.interface().parameter_shape();
+        for progress in self.client.sheets(round - 1).await? {
+            let (status, _) = judge(progress.fate);
+            let carried = progress.sheet.sheet.header.carried_rows.iter();
+            let carried = carried.filter(|_| status != BidStatus::Refused);
+            for posting in carried.flat_map(|it| &it.postings) {
+                let words = posting.parameters.as_ref();
+                let parameters = words.map(|it| self.interface().words_to_json(&shape, it));
+                let key = (posting.reference, posting.version);
+                postings.rows.insert(key, parameters);
+            }
+        }
+        Ok(postings)
+    }
+
+    /// Gives a stage's events their postings' references, and ends the postings that they award. No news tells of that.
+    pub(super) async fn end_postings(&self, results: &Results, events: &mut [Event]) -> Result<()> {
+        let round = results.round;
+        if events.is_empty()
+            || !self.may_post()
+            || !(1..self.first_round_of_loads()).contains(&round)
+        {
+            return Ok(());
+        }
+        if results.is_lost() {
+            let unknown = |reference| Load {
+                state: LoadState::Unknown,
+                reason: Some("the operators have lost the record of its end".into()),
+                ..Load::new(
+                    reference,
+                    self.description.deployment.clone(),
+                    Value::Null,
+                    Span::default(),
+                )
+            };
+            let references = self.postings_for(round).await?.references();
+            return self
+                .take_ends(Vec::from_iter(references.into_iter().map(unknown)))
+                .await;
+        }
+        self.client.catch_up(round - 1).await?;
+        let pairing = self.postings_for(round).await?.pair_with(&results.auctions);
+        for award in events.iter_mut().filter_map(Event::subject_mut) {
+            award.reference = pairing.reference_of(award);
+        }
+        let awards = events.iter().filter_map(Event::award);
+        self.take_ends(awards.flat_map(|it| pairing.ended_by(it)).collect())
+            .await
+    }
+
+    /// Takes in ends that are in none of this market's news.
+    pub(super) async fn take_ends(&self, ended: Vec<Load>) -> Result<()> {
+        let draft = |state: &State| {
+            let loads = &state.market.loads;
+            let new = Vec::from_iter(ended.iter().filter_map(|it| loads.ended_elsewhere(it)));
+            Ok(Vec::from_iter(
+                (!new.is_empty()).then_some(Change::EndedElsewhere(new)),
+            ))
+        };
+        self.store.change(draft).await
+    }
+
+    /// Waits until the rounds from before loads are read, but for one that is still under way. Gives its postings.
+    async fn running_postings(&self) -> Result<BTreeSet<Reference>> {
+        let end = self.first_round_of_loads();
+        let unread = loop {
+            let awaited = *self.awaited.borrow();
+            let read = 0..awaited.round.min(end);
+            let is_read = self
+                .store
+                .state()
+                .market
+                .history
+                .missing(Feed::Awards, read)
+                .is_empty();
+            if is_read && awaited >= self.joined.min(self.window(end, 0)) {
+                break awaited.round.max(1)..end;
+            }
+            self.host.sleep(timing::BACKOFF_MIN).await;
+        };
+        let mut running = BTreeSet::new();
+        for round in unread {
+            self.client.catch_up(round - 1).await?;
+            running.extend(self.postings_for(round).await?.references());
+        }
+        Ok(running)
+    }
+
+    /// Takes in how these references have ended where the ledger would not know. Gives those that may be running
+    /// there, each with the name of its version.
+    async fn running_elsewhere(
+        &self,
+        references: &BTreeSet<Reference>,
+    ) -> Result<BTreeMap<Reference, String>, Problem> {
+        let mut running = BTreeMap::new();
+        let mut note = |version: &Self, found: BTreeSet<Reference>| {
+            let name = &version.description.deployment;
+            running.extend(
+                found
+                    .intersection(references)
+                    .map(|it| (it.clone(), name.clone())),
+            );
+        };
+        note(self, self.running_postings().await?);
+        for other in self.other_posters().await {
+            note(&other, other.running_postings().await?);
+            if other.client.is_in_touch() {
+                other.catch_up_on_loads().await?;
+            }
+            if other.store.state().market.loads.listed + OPEN_ROUNDS < other.calendar().open.round {
+                return Err(Problem::unreachable());
+            }
+            let unlisted = other.unlisted_rows().await?;
+            let find = |it| other.store.state().market.loads.get(it, &unlisted);
+            let loads = Vec::from_iter(references.iter().filter_map(find));
+            let live = loads.iter().filter(|it| it.state.is_live());
+            note(&other, live.map(|it| it.reference.clone()).collect());
+            self.take_ends(loads).await?;
+        }
+        Ok(running)
+    }
+
+    /// Fails unless the state has all that an earlier release has made of the request's references.
+    pub(super) async fn check_earlier_runs(&self, request: &Request) -> Result<(), Problem> {
+        if self.client.welcome().genesis.migration.is_none() {
+            return Ok(());
+        }
+        let unlisted = self.unlisted_rows().await?;
+        let cancelled = request.cancelled();
+        // The ledger sees to a live load.
+        let is_in_doubt = |reference: &&Reference| match self
+            .store
+            .state()
+            .market
+            .loads
+            .get(reference, &unlisted)
+        {
+            Some(load) if load.state == LoadState::Draft => true,
+            load => !cancelled.contains(reference) && !load.is_some_and(|it| it.state.is_live()),
+        };
+        let references = BTreeSet::from_iter(request.references().filter(is_in_doubt).cloned());
+        if references.is_empty() {
+            return Ok(());
+        }
+        let looking = self
+            .host
+            .timeout(TIMEOUT, self.running_elsewhere(&references));
+        let running = looking.await.ok_or_else(|| {
+            let reason = "nothing was sent, because the agent has yet to read the rounds from before the upgrade";
+            Problem::new(Kind::Unavailable, reason)
+        })??;
+        let Some((reference, version)) = running.first_key_value() else {
+            return Ok(());
+        };
+        let reason = format!(
+            "nothing was sent, because load {reference} may be running under `{version}`; wait for its end there"
+        );
+        Err(Problem::new(Kind::Conflict, reason))
+    }
+
+    /// Ends the drafts that the earlier release was cancelling, once no auction can award them. Ends only if the disk fails.
+    pub(super) async fn end_cancelled_drafts(&self) -> Result<Infallible> {
+        let cancelled = |state: &State| {
+            let drafts = state.market.loads.drafts.values().map(|it| &it.load);
+            let drafts = drafts.filter(|it| it.cancel_requested);
+            BTreeSet::from_iter(drafts.map(|it| it.reference.clone()))
+        };
+        loop {
+            let references = cancelled(&self.store.state());
+            if references.is_empty() {
+                return std::future::pending().await;
+            }
+            let looking = async {
+                let running = self.running_elsewhere(&references).await?;
+                self.catch_up_on_loads().await?;
+                Ok::<_, Problem>((running, self.unlisted_rows().await?))
+            };
+            if let Ok((running, unlisted)) = looking.await {
+                let free = references.iter().filter(|it| !running.contains_key(*it));
+                let free = free.filter_map(|it| self.store.state().market.loads.get(it, &unlisted));
+                let state = LoadState::Cancelled;
+                let free = free.filter(|it| it.state == LoadState::Draft);
+                self.take_ends(free.map(|it| Load { state, ..it }).collect())
+                    .await?;
+            }
+            self.host.sleep(timing::RESEND_MAX).await;
+        }
+    }
+
+    /// The request that posts those of these loads that are drafts, as they were given to the earlier release.
+    pub fn request_for_drafts(&self, loads: &[Load]) -> Result<Request, Problem> {
+        let drafts = &self.store.state().market.loads.drafts;
+        let row = |(row, load): (usize, &Load)| {
+            let draft = drafts
+                .get(&load.reference)
+                .filter(|_| load.state == LoadState::Draft)?;
+            Some((row, Ok(load.row_with(draft.inputs.clone()))))
+        };
+        let rows = loads.iter().enumerate().filter_map(row).collect();
+        let intent = Intent {
+            is_unusual: true,
+            ..Intent::default()
+        };
+        Request::of(rows, intent, self.interface(), self.client.party())
+    }
+
+    fn drafts_of(&self, request: &Request) -> Vec<Load> {
+        let drafts = &self.store.state().market.loads.drafts;
+        let draft = |reference| Some(drafts.get(reference)?.load.clone());
+        request.references().filter_map(draft).collect()
+    }
+
+    /// The exchange has the last word on them from here on, unless it never had them.
+    pub(super) async fn let_go_of_drafts(&self, request: &Request) -> Result<()> {
+        let drafts = self.drafts_of(request);
+        if drafts.is_empty() {
+            return Ok(());
+        }
+        let unlisted = self.unlisted_rows().await?;
+        let cancels = request.cancelled();
+        let letting_go = self.store.change(|state| {
+            let mut posted = Vec::new();
+            let mut cancelled = Vec::new();
+            for draft in drafts {
+                let now = state.market.loads.get(&draft.reference, &unlisted);
+                if now.is_some_and(|it| it.state != LoadState::Draft) {
+                    posted.push(draft.reference);
+                } else if cancels.contains(&draft.reference) {
+                    let state = LoadState::Cancelled;
+                    cancelled.push(Load { state, ..draft });
+                }
+            }
+            Ok(vec![
+                Change::DraftsPosted(posted),
+                Change::EndedElsewhere(cancelled),
+            ])
+        });
+        letting_go.await
+    }
+}

@@ -1,0 +1,143 @@
+//! Which of a party's *postings* an auction was. Format 12 ran each as a plain auction, whose result has no reference.
+//!
+//! It listed one party's postings by rising reference, so those with equal parameters pair up in order.
+
+use super::{
+    awards::Award,
+    loads::{Load, LoadState},
+    results::AuctionResult,
+};
+use bulkhead_protocol::load::Reference;
+use serde_json::Value;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What a party has signed for one round, and the operators have not refused.
+#[derive(Default)]
+pub struct Postings {
+    /// By reference and version. `None` withdraws.
+    pub rows: BTreeMap<(u64, u64), Option<Value>>,
+}
+
+/// The postings and auctions of a round that have the same parameters.
+#[derive(Default)]
+struct Alike {
+    /// Those whose last row has them, rising.
+    listed: Vec<u64>,
+    /// Those of which any row has them.
+    signed: BTreeSet<u64>,
+    auctions: BTreeSet<u32>,
+}
+
+/// By their parameters as text.
+pub struct Pairing(BTreeMap<String, Alike>);
+
+impl Postings {
+    /// Those that may have run.
+    pub fn references(&self) -> BTreeSet<Reference> {
+        let posted = self.rows.iter().filter(|(_, it)| it.is_some());
+        posted.map(|((it, _), _)| Reference::from(*it)).collect()
+    }
+
+    pub fn pair_with(&self, results: &[AuctionResult]) -> Pairing {
+        let mut all = BTreeMap::<_, Alike>::new();
+        let mut rows = self.rows.iter().peekable();
+        while let Some((&(reference, _), parameters)) = rows.next() {
+            let Some(parameters) = parameters else {
+                continue;
+            };
+            let alike = all.entry(parameters.to_string()).or_default();
+            alike.signed.insert(reference);
+            if rows.peek().is_none_or(|((next, _), _)| *next != reference) {
+                alike.listed.push(reference);
+            }
+        }
+        for result in results.iter().filter(|it| it.load.is_none()) {
+            if let Some(alike) = all.get_mut(&result.parameters.to_string()) {
+                alike.auctions.insert(result.auction);
+            }
+        }
+        Pairing(all)
+    }
+}
+
+impl Pairing {
+    /// `None` if the auction was no posting, or if the administrators or a refusal have left that in doubt.
+    pub fn reference_of(&self, award: &Award) -> Option<String> {
+        let alike = self.0.get(&award.parameters.to_string())?;
+        let place = alike.auctions.iter().position(|it| *it == award.auction)?;
+        (alike.listed.len() == alike.auctions.len()).then(|| alike.listed[place].to_string())
+    }
+
+    /// What an award has made of the postings.
+    pub fn ended_by(&self, award: &Award) -> Vec<Load> {
+        if let Some(awarded) = Load::awarded_by(award) {
+            return vec![awarded];
+        }
+        let suspect = |reference: &u64| {
+            let as_its_own = Award {
+                reference: Some(reference.to_string()),
+                ..award.clone()
+            };
+            Some(Load {
+                state: LoadState::Unknown,
+                reason: Some("an auction just like it was awarded".into()),
+                ..Load::awarded_by(&as_its_own)?
+            })
+        };
+        let alike = self.0.get(&award.parameters.to_string());
+        let signed = alike.into_iter().flat_map(|it| &it.signed);
+        signed.filter_map(suspect).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    /// Each row is a reference, a version and its miles. Gives what an award of each auction would end.
+    fn ends(rows: &[(u64, u64, Option<u32>)], listed_miles: &[u32]) -> Value {
+        let row = |&(reference, version, miles): &(u64, u64, Option<u32>)| {
+            ((reference, version), miles.map(|it| json!({"miles": it})))
+        };
+        let rows = rows.iter().map(row).collect();
+        let fields = Vec::from_iter(listed_miles.iter().enumerate().map(|(auction, miles)| {
+            json!({"auction": auction, "parameters": {"miles": miles}, "named": [], "outputs": {},
+                "id": 0, "time": "", "deployment": "lane", "round": 1, "stage": 0})
+        }));
+        let results: Vec<_> = serde_json::from_value(json!(fields)).unwrap();
+        let awards: Vec<Award> = serde_json::from_value(json!(fields)).unwrap();
+        let pairing = Postings { rows }.pair_with(&results);
+        let ended = |mut award: Award| {
+            award.reference = pairing.reference_of(&award);
+            let loads = pairing.ended_by(&award).into_iter();
+            Value::from_iter(loads.map(|it| format!("{} {}", it.reference, it.state)))
+        };
+        awards.into_iter().map(ended).collect()
+    }
+
+    #[test]
+    fn equal_postings_pair_up_by_their_numbers_and_last_rows() {
+        let rows = [
+            (10, 1, Some(5)),
+            (9, 1, Some(5)),
+            (7, 1, Some(5)),
+            (7, 2, Some(6)),
+            (8, 1, Some(5)),
+            (8, 2, None),
+        ];
+        assert_eq!(
+            ends(&rows, &[1, 6, 5, 5]),
+            json!([[], ["7 awarded"], ["9 awarded"], ["10 awarded"]])
+        );
+    }
+
+    #[test]
+    fn beside_an_equal_auction_of_the_administrators_each_posting_may_have_been_awarded() {
+        let both = json!(["1 unknown", "2 unknown"]);
+        assert_eq!(
+            ends(&[(1, 1, Some(5)), (2, 1, Some(5))], &[5, 5, 5]),
+            json!([both, both, both])
+        );
+    }
+}
