@@ -230,13 +230,16 @@ impl AgentContext {
     /// An award that was imported or copied may be of another market, which takes a client of its own.
     pub async fn prove(&self, bidder: &Bidder, award: &Award) -> Result<Proof, Error> {
         let _alone;
-        let client = if page::is_of_record(award.id) {
+        let source = page::source_of(award.id);
+        let is_own =
+            !matches!(source, Source::Import | Source::Late) || bidder.has_run(award).await;
+        let client = if is_own && source == Source::Import {
+            // The name stands for this very market in a cluster that is gone.
+            return Err(Error::NoSuchAuction(award.auction));
+        } else if is_own {
             bidder.client.clone()
         } else if let Some(client) = bidder.client_of_other_version(award).await {
             client
-        } else if bidder.has_run(award).await {
-            // The name stands for this very market in a cluster that is gone.
-            return Err(Error::NoSuchAuction(award.auction));
         } else {
             _alone = self.other_market.lock().await;
             let config = Config {

@@ -10,6 +10,7 @@ mod bids;
 mod drafts;
 pub mod dropping;
 mod feed;
+mod late;
 mod listing;
 pub mod loads;
 mod news;
@@ -149,6 +150,8 @@ pub struct Membership {
     joined: Window,
     wanted: watch::Sender<Wanted>,
     other_versions: OtherVersions,
+    /// Held while a late page is made, since two would take the same ids.
+    telling_late: tokio::sync::Mutex<()>,
     empty_results: Mutex<BTreeMap<Window, Results>>,
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
     signing: RwLock<()>,
@@ -388,6 +391,7 @@ impl AgentContext {
             joined,
             wanted: self.wanted.clone(),
             other_versions: OtherVersions::default(),
+            telling_late: Default::default(),
             empty_results: Mutex::default(),
             signing: RwLock::default(),
             listed_profiles: ListedProfiles::default(),

@@ -7,11 +7,11 @@ use super::{AgentContext, Bidder, market_of};
 use crate::{
     model::{
         awards::Award,
-        events::{self, Event},
-        history::{Feed, Reading, Summary},
+        events::Event,
+        history::Feed,
         loads::UnlistedRows,
-        page::{self, Page},
-        state::{Change, Copied, State},
+        page::{self, Page, Source},
+        state::{Change, Copied},
     },
     store::{Roll, Shelf},
 };
@@ -24,14 +24,12 @@ use std::{
     convert::Infallible,
     sync::Arc,
 };
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 
+/// By name, those that have something left to copy.
 #[derive(Default)]
 pub struct OtherVersions {
-    /// By name, those that have something left to copy.
     all: watch::Sender<BTreeMap<String, OtherVersion>>,
-    /// Held while a late page is made, since two would take the same ids.
-    telling: Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -200,42 +198,15 @@ impl Bidder {
                 }
             };
             let last = events.last().map_or(self.copied_until(name), |it| it.id);
-            events.retain(|it| page::is_of_record(it.id) && !imported.contains(&it.identity()));
+            // Its late events may have been copied from here.
+            let is_its_own = |event: &Event| {
+                page::source_of(event.id) != Source::Late
+                    || event.award().is_some_and(|it| it.deployment == name)
+            };
+            events.retain(|it| is_its_own(it) && !imported.contains(&it.identity()));
             self.tell_late(events, || Change::Copied(name.into(), Copied::Until(last)))
                 .await?;
         }
-    }
-
-    /// Puts events after all that any reader can have been given, in one step with the note that they are there.
-    async fn tell_late(&self, events: Vec<Event>, note: impl Fn() -> Change) -> Result<()> {
-        if events.is_empty() {
-            return self.store.make(note()).await;
-        }
-        let _alone = self.other_versions.telling.lock().await;
-        let place = |state: &State| {
-            let awaited = Page::listing(self.awaited.borrow().round);
-            Page::late_after(state.market.history.end().max(awaited.start()))
-        };
-        let mut is_told = false;
-        while !is_told {
-            let page = place(&self.store.state());
-            // That listing's own events have lower ids.
-            let round = page::round_at(page.start());
-            self.under(round).await?.await_own_loads(round).await;
-            let events = events::number(page, events.clone())?;
-            self.keep(Shelf::Events, page, &events).await?;
-            let reading = Reading {
-                pages: vec![(page, Summary::of(&events))],
-                ..Reading::default()
-            };
-            let telling = self.store.change(|state| {
-                is_told = place(state) == page;
-                let changes = vec![Change::Read(reading), note()];
-                anyhow::Ok(if is_told { changes } else { Vec::new() })
-            });
-            telling.await?;
-        }
-        Ok(())
     }
 
     /// Returns once the other market has ended, and nothing is left to copy.

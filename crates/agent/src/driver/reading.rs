@@ -216,7 +216,7 @@ impl Bidder {
         let due_ms = || self.time_of(window).unix_micros / 1_000;
         let seconds = results.closed_ms.unwrap_or_else(due_ms) / 1_000;
         let mut reading = Reading::default();
-        let mut events = {
+        let (as_lost, mut events) = {
             let state = self.store.state();
             let told = Stage {
                 rule: &self.description,
@@ -229,19 +229,28 @@ impl Bidder {
                 offers: offers.as_ref(),
                 loads: &state.market.loads,
             };
-            if results.is_lost() {
-                reading.lost.push(told.as_lost());
-            } else if state.market.history.lost().contains(&told.as_lost()) {
-                reading.found.push(told.as_lost());
-            }
-            told.events()
+            (told.as_lost(), told.events())
         };
         self.end_postings(offers.as_ref().unwrap_or(results), &mut events)
             .await?;
-        let page = Page::stage(round, stage);
-        reading.pages.extend(self.keep_events(page, events).await?);
         let ids = ids_through(round, stage, self.stages());
         reading.with_all_events.push(ids);
+        let (was_lost, was_found) = {
+            let history = &self.store.state().market.history;
+            (
+                history.lost().contains(&as_lost),
+                history.is_found(&as_lost),
+            )
+        };
+        if was_lost && !results.is_lost() {
+            // Readers have been told of the loss on its page, and have gone on.
+            let note = || Change::Found(as_lost.clone());
+            self.tell_late(events, note).await?;
+        } else if !was_found {
+            reading.lost.extend(results.is_lost().then_some(as_lost));
+            let page = Page::stage(round, stage);
+            reading.pages.extend(self.keep_events(page, events).await?);
+        }
         Ok(reading)
     }
 

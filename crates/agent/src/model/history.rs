@@ -37,6 +37,8 @@ pub struct History {
     unpaged: RangeSet<u64>,
     /// These count as read, and are asked for once more at each start.
     lost: BTreeSet<LostRound>,
+    /// Those that have turned up. Their pages tell of the loss, and their events are on late ones.
+    found: BTreeSet<LostRound>,
     /// How many clusters came before the one whose rounds these are. Only a folder of an earlier release can be behind.
     pub ancestors: Option<usize>,
 }
@@ -54,7 +56,6 @@ pub struct Reading {
     /// Those whose pages have been made since.
     pub paged: Vec<u64>,
     pub lost: Vec<LostRound>,
-    pub found: Vec<LostRound>,
 }
 
 impl Summary {
@@ -87,7 +88,6 @@ impl Reading {
         self.unpaged.extend(other.unpaged);
         self.paged.extend(other.paged);
         self.lost.extend(other.lost);
-        self.found.extend(other.found);
     }
 }
 
@@ -136,7 +136,15 @@ impl History {
             self.unpaged.remove(round..round + 1);
         }
         self.lost.extend(reading.lost);
-        self.lost.retain(|it| !reading.found.contains(it));
+    }
+
+    pub fn find(&mut self, stage: LostRound) {
+        self.lost.remove(&stage);
+        self.found.insert(stage);
+    }
+
+    pub fn is_found(&self, stage: &LostRound) -> bool {
+        self.found.contains(stage)
     }
 
     fn whole(&self, feed: Feed) -> &RangeSet<u64> {
@@ -209,7 +217,7 @@ impl History {
         is_next.then_some(page)
     }
 
-    /// The first round from this one on that has an award or is lost, or whose awards are not known.
+    /// The first round from this one on that has an award or was lost, or whose awards are not known.
     pub fn next_round_with_awards(&self, round: u64) -> u64 {
         let first = Page::listing(round);
         let known = self.with_all_awards.get(&first.start());
@@ -217,7 +225,7 @@ impl History {
         let awarded = pages.find(|(_, summary)| summary.last_award > 0);
         let lost = self
             .lost
-            .iter()
+            .union(&self.found)
             .map(|it| it.round)
             .filter(|it| *it >= round);
         let awarded = awarded.map(|(page, _)| round_at(page.start()));

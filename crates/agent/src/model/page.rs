@@ -3,8 +3,8 @@
 //! A round has a *page* for its listing, which ends loads, and one for each stage. An event's id is its page's number
 //! and its place there. No folder counts anything, so a reader's last id means the same to every folder of its party.
 //!
-//! Only what a folder copies from another market has no place in the record. It goes [late](Page::late_after) on the
-//! last page that has been read.
+//! Only what a folder copies from another market, or finds after it has told of its loss, cannot have that place. It
+//! goes [late](Page::late_after) on the last page that has been read.
 
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -26,7 +26,7 @@ pub struct Page(u64);
 pub enum Source {
     /// A folder of an earlier release had them, and they have no place in this market's record.
     Import,
-    /// Another market's, which the folder has read since.
+    /// Another market's, or those of a lost stage that has turned up.
     Late,
     Listing {
         round: u64,
@@ -93,9 +93,9 @@ impl Page {
     }
 }
 
-/// Whether the event with this id follows from this market's record.
-pub fn is_of_record(id: u64) -> bool {
-    !matches!(Page(id).source(), Source::Import | Source::Late)
+/// Where the event with this id comes from.
+pub fn source_of(id: u64) -> Source {
+    Page(id).source()
 }
 
 /// No page that begins after this one has an event below this id.

@@ -1,6 +1,7 @@
 //! All that a folder keeps but its pages, and each way in which that changes.
 
 use super::{
+    events::LostRound,
     history::{History, Reading, Summary},
     loads::{Listings, Load, Loads},
     page::Page,
@@ -79,6 +80,8 @@ pub enum Change {
         position: u64,
     },
     Read(Reading),
+    /// A lost stage has turned up.
+    Found(LostRound),
     Listed(Listings),
     /// The owner has posted these drafts.
     DraftsPosted(Vec<Reference>),
@@ -149,6 +152,7 @@ impl State {
                 self.market.delivered = Some(delivered.min(void_from.unwrap_or(u64::MAX)));
             }
             Change::Read(reading) => market.history.take_in(reading),
+            Change::Found(stage) => market.history.find(stage),
             Change::Listed(listings) => market.loads.take_in(listings),
             Change::DraftsPosted(references) => {
                 for reference in references {
