@@ -90,7 +90,8 @@ The test is `repeats_of_a_withdrawal_leave_room_for_the_next` (client).
 
 ## After a disowning (findings 2401 and 2404)
 
-The same trial found disowned postings listed as saved. They now leave the list. The agent does not yet post its loads again in that round.
+The same trial found disowned postings listed as saved. They now leave the list. The folder that disowns now sends its own loads and cancellations again, within that request.
+It only names a reference whose last row came from another device, since that may be the thief's. To have every device do so by itself would let a restored backup revive a load.
 
 Another device read the disowning before its first bid, but waited for that sheet's receipts before it believed it. So the bid went against the quota that the thief had used up. It now believes any such sheet of its own key.
 A bid that was signed before the device read it still stays pending. It would need a successor that disowns, as R8 gives one to a struck sheet. `a_bid_that_waited_for_quota_is_saved_after_a_disowning` (client) is expected to fail.

@@ -30,7 +30,8 @@ in the tests. Those take seconds, and verify every converted record, head, sheet
 ## What a plan refuses
 - **An agreed window without three holders of its record.** Computed again, it would get another head, since a head covers the record's size.
 - **A pending block that would change the ledger,** unless all seven have reported. It may be final on an absent disk. Format 11 always refused this, which sends a busy cluster back to the old binary. With seven reports no honest operator can have acted on it.
-- **A retired version of a rule that has rounds left.** See [2340](bugs/2340-a-win-under-an-earlier-version.md).
+
+It also refused a retired version of a rule that had rounds left, until [2340](bugs/2340-a-win-under-an-earlier-version.md) was mended.
 
 ## What it costs
 A stop of all nodes, and room for a second copy of each folder and of the cold store, which is read and written once. `audit` starts at the migration. A welcome is two bytes longer. Nothing was timed.

@@ -20,3 +20,4 @@ That takes a row of the quota, but none that a live load could use. The test is 
 **What is left.** With no spare row, or under a rule that is retired, the load expires without a trace. To wait for a row would let dead loads keep live ones from running. `another_folder_knows_of_more_expired_loads_than_the_quota_has_rows` is expected to fail.
 
 **Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). A reference is one load on every device, and one that expires without a run leaves an end like any other.
+The test is `two_devices_have_one_load_under_a_reference_with_the_last_terms_and_the_same_end` (agent).

@@ -17,3 +17,6 @@ The test is `a_reader_of_results_gets_the_rest_of_the_old_version_before_the_new
 **Test.** `an_id_that_the_last_release_gave_in_a_successor_repeats_no_round` (cli). `an_id_that_the_last_release_gave_twice_repeats_no_round` is expected to fail.
 
 **Mended** by [ids that follow from the record](../2260-one-reader-one-store.md). The tests are now `tests::readers` (agent) and `agent::awards::resuming` (cli).
+
+That left two faults in the ids of results, found by reading. An id of 4760f03e that named its cluster got 422, and a bare id of 8ac24a05 in any market but the first began again at round 0. Both now resume.
+`formats::twelve` (cli) sends the id of round 4 in both forms.

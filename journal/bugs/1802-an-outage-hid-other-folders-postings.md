@@ -15,3 +15,4 @@
 **Test.** `paused::an_outage_does_not_hide_what_another_folder_has_posted_for_the_round_before` (cli). Its twin for the round after is expected to fail.
 
 **Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). It refuses a row whose poster has missed an end, so no folder has to compare anything. The test is `a_device_that_has_missed_an_award_cannot_post_the_load_again_and_one_that_has_seen_it_can` (client).
+In an outage it is `paused::a_reference_that_two_folders_post_before_and_in_an_outage_makes_one_load` (cli).

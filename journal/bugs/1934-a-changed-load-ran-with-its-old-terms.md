@@ -13,3 +13,4 @@
 **Test.** `a_load_whose_posting_was_changed_on_another_device_is_held` (cli). `a_load_is_held_if_another_device_has_run_it_as_a_load_with_other_terms` is expected to fail: a sheet has one mark for many loads, so that cannot cover the values of each.
 
 **Ended.** [The ledger now holds each load](../2220-the-ledger-holds-each-load.md). A change replaces the load for every device. The test is `a_change_from_another_device_replaces_the_load_with_its_terms` (client).
+Through two agents it is `two_devices_have_one_load_under_a_reference_with_the_last_terms_and_the_same_end` (agent).

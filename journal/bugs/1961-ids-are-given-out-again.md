@@ -1,4 +1,4 @@
-# 1961 and 1962: After a restore, a reader misses awards and events (partly open)
+# 1961 and 1962: After a restore, a reader misses awards and events
 
 **Found by** an independent test of the agent.
 

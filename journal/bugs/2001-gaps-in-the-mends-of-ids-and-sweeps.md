@@ -1,4 +1,4 @@
-# 2001 to 2003: Gaps in the mends of ids and sweeps (open)
+# 2001 to 2003: Gaps in the mends of ids and sweeps
 
 **Found by** an independent test of the mends of [1961](1961-ids-are-given-out-again.md) and [1985](1985-no-sweep-beside-a-second-input.md), on real processes. Each is a case of the old bug that its mend misses, so the mends stay.
 

@@ -1,4 +1,4 @@
-# After the migration, a folder that has moved on misses a win under the earlier version (partly open)
+# After the migration, a folder that has moved on misses a win under the earlier version
 
 **Found by** an independent test of the migration.
 
@@ -6,10 +6,11 @@
 
 **Cause.** An agent of format 12 attended both versions. They are separate markets now, and a folder attends only the one that it has accepted.
 
-**Mend.** A plan is refused while a version that has a successor is retired and has rounds left, which is how a succession was meant to end.
+**First mend.** A plan was refused while a retired version had rounds left. That missed a version that was not retired, a round that ended while the agent was off, and folders without a list of references.
 
-The same test found that such a folder forgot which references had been awarded, so that one could go to a second carrier, and could not prove its old awards. It now keeps the earlier
-version's awarded references in force, and proves an old award through a client of that market.
+**Mend.** The genesis names the markets that were versions of one rule, and an agent reads each until it ends. It also finds the reference of each award from before the migration in the party's own sheets,
+so a new folder knows them too. The plan refuses nothing now. [2261](../2261-a-rules-other-versions.md) has the options.
 
-**Open.** A folder that 8ac24a05 used last has no list of references, so it is not protected. A version that has a successor and is not retired is carried over as a running market, since the operators cannot see who has accepted. The same holds for a round that ended while the agent was off.
-The agent would have to read the earlier market until the last round in which it has a sheet, and list those awards in the later one. This has no test in the repository yet.
+**Found on the way.** A load that was live in the version that its folder had left vanished from the list. It is now a draft, and ends as cancelled if the old agent was cancelling it.
+
+**Tests.** `formats::versions` (cli), on folders that 4760f03e wrote. The planted bugs `other-versions-unread`, `earlier-award-has-no-reference` and `posted-while-running-elsewhere` each fail it.

@@ -570,7 +570,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1954](1954-no-successor-for-25000-parties.md) | A rule with 25,000 parties could get no successor (finding 1954) |
 | [1955](1955-one-admit-made-two-motions.md) | The same `admit` made two motions (finding 1955) |
 | [1956](1956-a-retired-successor-was-accepted.md) | A retired deployment was accepted as a successor (finding 1956) |
-| [1961](1961-ids-are-given-out-again.md) | After a restore, a reader misses awards and events (partly open) |
+| [1961](1961-ids-are-given-out-again.md) | After a restore, a reader misses awards and events |
 | [1963](1963-timely-cancellation-called-too-late.md) | The board called a timely cancellation too late (finding 1963) |
 | [1971](1971-loads-and-results-across-versions.md) | Loads and results across versions of a rule |
 | [1985](1985-no-sweep-beside-a-second-input.md) | A party with bids in two inputs could not withdraw them all at a full quota |
@@ -579,6 +579,6 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1995](1995-a-spare-did-not-take-over.md) | A spare did not take over during a stalled clearing |
 | [2001](2001-gaps-in-the-mends-of-ids-and-sweeps.md) | Gaps in the mends of ids and sweeps (open) |
 | [2402](2402-a-new-version-published-old-state.md) | A new version of a rule published secret state |
-| [2340](2340-a-win-under-an-earlier-version.md) | After the migration, a folder that has moved on misses a win under the earlier version (partly open) |
+| [2340](2340-a-win-under-an-earlier-version.md) | After the migration, a folder that has moved on misses a win under the earlier version |
 | [2500](2500-a-starved-link-left-quic.md) | A link between workers that were short of cores was ended |
 | [2501](2501-a-killed-finish-left-the-fence.md) | A killed `refound finish` could keep its node from ever starting |

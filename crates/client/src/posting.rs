@@ -381,12 +381,18 @@ impl Client {
     /// The party's rows that the listings up to that of round `seen` have not applied, in the order in
     /// which they replace each other. They are those that this folder has, so this waits for no operator.
     pub async fn pending_rows(&self, seen: u64) -> Result<Vec<PendingRow>, Error> {
+        let mut rows = self.signed_rows(seen).await?;
+        rows.retain(|it| !it.progress.is_replaced);
+        Ok(rows)
+    }
+
+    /// The same, with those that the party has [disowned](Self::disown).
+    pub async fn signed_rows(&self, seen: u64) -> Result<Vec<PendingRow>, Error> {
         let open = self.known_calendar().map(|calendar| calendar.open.round);
         let last = open.max(self.last_signed_round()).unwrap_or(seen);
         let mut pending = Vec::new();
         for round in seen.max(last.saturating_sub(NEWS_ROUNDS))..=last {
-            let sheets = self.sheets(round).await?;
-            for progress in sheets.into_iter().filter(|it| !it.is_replaced) {
+            for progress in self.sheets(round).await? {
                 let header = &progress.sheet.sheet.header;
                 let mut values = progress.sheet.values.iter().skip(header.bids.len());
                 for row in header.load_rows().iter() {

@@ -4,8 +4,8 @@ use crate::{
     incarnation::Incarnation, ledger::EpochEnds, roster::RosterHistory, snapshot::SnapshotId,
 };
 use bulkhead_primitives::{
-    DeploymentId, Digest, Lineage, LogStart, OperatorId, PublicKey, Roster, SeedEpoch, Signature, Statement,
-    codec,
+    DeploymentId, Digest, Lineage, LogStart, OperatorId, PublicKey, Roster, SeedEpoch, Signature,
+    Statement, codec,
 };
 use serde::{Deserialize, Serialize};
 

@@ -72,14 +72,39 @@ fn id_of(
 
 /// The first window that a reader lacks who has had this id last. `None` if it is no id.
 fn window_after(bidder: &Bidder, id: &str) -> Option<Window> {
-    let (numbers, deployment) = id.split_once('@').unwrap_or((id, "0"));
+    let (id, cluster) = split(id, '~');
+    let (numbers, deployment) = split(id, '@');
     let (round, stage) = numbers.split_once('-')?;
     let seen = bidder.window(round.parse::<u32>().ok()?.into(), stage.parse().ok()?);
-    if seen.deployment != deployment.parse::<u32>().ok()? {
+    let is_of_this_market = match deployment {
+        Some(number) => seen.deployment == number.parse::<u32>().ok()?,
+        // The first release of format 12 named none.
+        None => seen.deployment == 0 || !bidder.had_other_versions(),
+    };
+    if !is_of_this_market {
         return Some(bidder.window(0, 0));
     }
     let rules = bidder.client.rules();
-    (seen.stage < rules.of(seen.round).stages).then(|| seen.next(&*rules))
+    let mut next = (seen.stage < rules.of(seen.round).stages).then(|| seen.next(&*rules))?;
+    // Its last release named the cluster, since a refounding ran the open rounds again.
+    if let Some(name) = cluster {
+        let roster = bidder.client.roster();
+        let ancestors = &roster.lineage().0;
+        let mut clusters = ancestors
+            .iter()
+            .map(|it| &it.genesis)
+            .chain([roster.genesis()]);
+        let place = clusters.position(|it| format!("{:.16}", it.to_string()) == name)?;
+        for ancestor in &ancestors[place..] {
+            next = next.min(bidder.window(ancestor.first_void_round(seen.deployment), 0));
+        }
+    }
+    Some(next)
+}
+
+fn split(id: &str, mark: char) -> (&str, Option<&str>) {
+    id.split_once(mark)
+        .map_or((id, None), |(head, tail)| (head, Some(tail)))
 }
 
 /// Results as they are published

@@ -3,7 +3,7 @@
 use super::{ConnectInfo, Round, Sending, Shared, caller::Caller, patience, status_of};
 use crate::{
     driver::{AgentContext, arrivals::Position},
-    model::problem::Problem,
+    model::{bids::BidStatus, problem::Problem},
 };
 use axum::{
     Extension, Json,
@@ -56,15 +56,22 @@ async fn withdraw_all(
 /// Disown the removed devices
 ///
 /// For the owner alone, after a theft. In the rounds that were open at the last removal of a device, nothing counts
-/// that any device had sent before it: no bid, withdrawal or posting. The party gets a fresh quota there.
+/// that any device had sent before it: no bid, withdrawal or load. The party gets a fresh quota there. What this folder
+/// had sent of its loads is then sent again, and `notes` names the loads that another device had sent.
 #[utoipa::path(post, path = "/v1/account/disown", params(Options), responses(Sending))]
 async fn disown(
     State(context): Shared,
+    ConnectInfo(position): ConnectInfo<Position>,
     Extension(caller): Extension<Caller>,
     Query(options): Query<Options>,
 ) -> Result<Response, Problem> {
     caller.check_owner()?;
     let bidder = context.bidder().await?;
-    let sent = bidder.disown(patience(options.wait_ms)).await?;
+    let wait = patience(options.wait_ms);
+    let mut sent = bidder.disown(wait).await?;
+    if sent.status == BidStatus::Saved {
+        let arrival = context.arrivals.add(position);
+        sent.notes.extend(bidder.restore_loads(arrival, wait).await);
+    }
     Ok((status_of(&sent)?, Json(sent)).into_response())
 }

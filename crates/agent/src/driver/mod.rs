@@ -7,6 +7,7 @@ pub mod account;
 pub mod arrivals;
 pub mod bid_files;
 mod bids;
+mod disowned;
 mod drafts;
 pub mod dropping;
 mod feed;

@@ -17,7 +17,7 @@ use crate::{
 };
 use anyhow::Result;
 use bulkhead_client::{Client, Config, Error, Focus};
-use bulkhead_protocol::timing;
+use bulkhead_protocol::{genesis::MigratedMarket, timing};
 use futures::future::try_join_all;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,13 +27,10 @@ use std::{
 use tokio::sync::watch;
 
 /// By name, those that have something left to copy.
-#[derive(Default)]
-pub struct OtherVersions {
-    all: watch::Sender<BTreeMap<String, OtherVersion>>,
-}
+pub type OtherVersions = watch::Sender<BTreeMap<String, OtherVersion>>;
 
 #[derive(Clone)]
-struct OtherVersion {
+pub struct OtherVersion {
     has_served: bool,
     /// `None` until its operators have answered.
     reader: Option<Reader>,
@@ -48,16 +45,13 @@ struct Reader {
 impl AgentContext {
     /// Ends only if the disk fails, or results cannot be read.
     pub(super) async fn attend_other_versions(&self, own: &Bidder) -> Result<Infallible> {
-        let all = own.other_versions.all.borrow().clone();
+        let all = own.other_versions.borrow().clone();
         let attend = async |(name, version): (String, OtherVersion)| {
             while !self.attend_version(own, &name, version.has_served).await? {
                 own.other_versions
-                    .all
                     .send_modify(|it| drop(it.insert(name.clone(), version.clone())));
             }
-            own.other_versions
-                .all
-                .send_modify(|it| drop(it.remove(&name)));
+            own.other_versions.send_modify(|it| drop(it.remove(&name)));
             anyhow::Ok(())
         };
         try_join_all(all.into_iter().map(attend)).await?;
@@ -84,7 +78,6 @@ impl AgentContext {
             reader: Some(reader.clone()),
         };
         own.other_versions
-            .all
             .send_modify(|it| drop(it.insert(name.into(), version)));
         let outcome = tokio::select! {
             biased;
@@ -105,32 +98,41 @@ impl AgentContext {
 }
 
 impl Bidder {
-    /// Until this is called, there seem to be none.
-    pub(super) fn find_other_versions(&self) {
+    /// Each with the number of its deployment.
+    fn other_markets(&self) -> impl Iterator<Item = (usize, &MigratedMarket)> {
         let welcome = self.client.welcome();
         let markets = welcome.genesis.migration.iter().flat_map(|it| &it.markets);
-        let Some(own) = markets.clone().nth(welcome.deployment as usize) else {
-            return;
+        let own = markets.clone().nth(welcome.deployment as usize);
+        let is_other = move |it: &MigratedMarket| {
+            own.is_some_and(|own| own != it && own.last_version == it.last_version)
         };
+        markets.enumerate().filter(move |(_, it)| is_other(it))
+    }
+
+    pub fn had_other_versions(&self) -> bool {
+        self.other_markets().next().is_some()
+    }
+
+    /// Until this is called, there seem to be none.
+    pub(super) fn find_other_versions(&self) {
         let cluster = self.client.roster().origin().to_string();
         let state = self.store.state();
         let mut all = BTreeMap::new();
-        for (id, market) in markets.enumerate() {
+        for (id, market) in self.other_markets() {
             let prefix = format!("{cluster:.16}-d{id}-");
             let has_served = state.other_markets.keys().any(|it| it.starts_with(&prefix));
-            let is_other = market.last_version == own.last_version && market != own;
             let is_copied = state.market.other_versions.get(&market.name) == Some(&Copied::All);
-            if is_other && !is_copied && (has_served || self.may_post()) {
+            if !is_copied && (has_served || self.may_post()) {
                 let reader = None;
                 all.insert(market.name.clone(), OtherVersion { has_served, reader });
             }
         }
-        self.other_versions.all.send_replace(all);
+        self.other_versions.send_replace(all);
     }
 
     /// Waits until the operators of each have answered.
     async fn other_readers(&self) -> Vec<Arc<Self>> {
-        let mut all = self.other_versions.all.subscribe();
+        let mut all = self.other_versions.subscribe();
         let readers = |all: &BTreeMap<_, OtherVersion>| {
             let bidder = |it: &OtherVersion| Some(it.reader.as_ref()?.bidder.clone());
             all.values().map(bidder).collect::<Option<Vec<_>>>()
@@ -157,7 +159,7 @@ impl Bidder {
 
     /// Whether the folder shows all awards that the other versions had made when the agent joined them.
     pub(super) fn has_copied_other_versions(&self) -> bool {
-        let all = self.other_versions.all.borrow().clone();
+        let all = self.other_versions.borrow().clone();
         let mut served = all.iter().filter(|(_, it)| it.has_served);
         served.all(|(name, it)| {
             it.reader

@@ -203,6 +203,45 @@ fn a_restored_folder_neither_revives_a_load_nor_shows_it_as_live() {
     });
 }
 
+/// Findings 1934 and 1403.
+#[test]
+fn two_devices_have_one_load_under_a_reference_with_the_last_terms_and_the_same_end() {
+    in_market(1, Setup::default(), async |mut market| {
+        let office = market.folder(SHIPPER, "office").await;
+        let carrier = market.folder(CARRIER, "cab").await;
+        office
+            .must("PUT", "loads/PO-1?last_round=9", body(100, 900))
+            .await;
+        let never = "loads/PO-2?first_round=3&last_round=9";
+        office.must("PUT", never, body(200, 900)).await;
+        let phone = market.folder(SHIPPER, "phone").await;
+        phone
+            .must("PUT", "loads/PO-1?last_round=9", body(100, 400))
+            .await;
+        phone.ask("DELETE", "loads/PO-2", Value::Null).await;
+        for round in 1..=3 {
+            market.close(1).await;
+            let auctions = carrier.list(&format!("rounds/{round}/auctions")).await;
+            assert_eq!(column(&auctions, "/parameters/miles"), json!([100]));
+            // Only the office's terms would take the first two.
+            market
+                .bid(&carrier, offer_of(if round < 3 { 500 } else { 300 }))
+                .await;
+        }
+        market.close(1).await;
+        for folder in [&office, &phone] {
+            assert_eq!(
+                column(&folder.list("awards").await, "/outputs/price"),
+                json!([400])
+            );
+            assert_eq!(state(folder, "PO-2").await, "cancelled");
+            for path in ["loads/PO-1", "loads/PO-2"] {
+                assert_eq!(folder.ask("PUT", path, body(100, 900)).await.0, 409);
+            }
+        }
+    });
+}
+
 #[test]
 fn new_terms_count_at_once_and_a_change_counts_from_the_next_round() {
     in_market(1, Setup::default(), async |mut market| {

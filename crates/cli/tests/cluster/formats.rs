@@ -2,7 +2,7 @@
 #![cfg(target_os = "linux")]
 
 mod protocol_13;
-pub mod twelve;
+mod twelve;
 mod versions;
 
 use crate::{

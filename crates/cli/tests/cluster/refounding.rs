@@ -5,7 +5,7 @@ use crate::{
     Expect, Running, Turn,
     agent::Agent,
     bulkhead, files_in,
-    formats::{contents, format_11, twelve::covers, unpack_format_11},
+    formats::{contents, format_11, unpack_format_11},
     processes::until,
 };
 use serde_json::Value as Json;
@@ -228,45 +228,6 @@ fn a_shipper_of_the_old_release_can_post_under_a_successor() {
         site.party("lane/carrier-0", round, "results").succeeds();
     }
     post().succeeds();
-}
-
-#[test]
-fn an_agents_files_are_imported_so_that_its_past_needs_no_record() {
-    let (_turn, site) = (Turn::take(), Site::unpack("running"));
-    site.refound(0..7, |command| drop(command.succeeds()));
-    let nodes = site.start(0..7);
-    site.await_all_ready();
-    let agent = Agent::at(site.path("bidders/lane/carrier-2"));
-    let archive = agent.home.join("archive-0bcef57705a6f352-d0-p512");
-    let old = |name: String| {
-        fs::read_to_string(archive.join(name))
-            .unwrap()
-            .parse::<Json>()
-            .unwrap()
-    };
-    let running = agent.start();
-    agent.until("/v1/status", |it| it["has_all_awards"] == true);
-    drop(nodes);
-    for round in 0..3 {
-        // The operators' copies may have other signers, and lack the bids' values.
-        let results = agent.until(&format!("/v1/rounds/{round}/results"), |_| true);
-        assert!(
-            covers(&results[0], &old(format!("results-{round}-0.json"))),
-            "{results}"
-        );
-        let bids = agent.until(&format!("/v1/rounds/{round}/bids"), |_| true);
-        assert!(covers(&bids, &old(format!("bids-{round}.json"))), "{bids}");
-    }
-    drop(running);
-    let _running = agent.start();
-    let awards = agent.until("/v1/awards", |_| true);
-    assert!(
-        covers(
-            &awards,
-            &serde_json::json!([{"round": 2}, {"round": 1}, {"round": 0}])
-        ),
-        "{awards}"
-    );
 }
 
 #[test]

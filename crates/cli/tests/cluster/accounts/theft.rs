@@ -124,6 +124,76 @@ fn an_owner_disowns_a_thief_and_withdraws_everything() {
     run("bidder laptop audit");
 }
 
+/// Finding 2401.
+#[test]
+fn the_folder_that_disowns_keeps_its_own_loads_and_cancellations_and_none_of_the_thiefs() {
+    let market = Market::with_rule("lane");
+    let run = |words: &str| market.run(words).succeeds();
+    let close = || close(&market.folder.path().join("cluster"), "lane");
+    let desk = run(&format!("bidder desk init {NEW}"));
+    let appoint = format!("registrar lane {} shipper=1", desk.trim());
+    market.admin(&appoint).succeeds();
+    let code = run(&format!(
+        "account office apply {NEW} --role shipper --device office --company Ortiz"
+    ));
+    run("registrar desk accept office/application.txt");
+    let adding = format!("account phone add-device phone {NEW}");
+    market.with_code(&code, &adding).succeeds();
+    let [office, phone] = ["office", "phone"].map(|it| Agent::at(market.folder.path().join(it)));
+    let post = |agent: &Agent, miles: u32| {
+        let load = json!({"parameters": {"miles": miles}, "inputs": {"terms": {"reserve": miles, "max_transit": 48}}});
+        let (status, answer) = agent.ask(
+            &format!("PUT /v1/loads/{miles}?last_round=9"),
+            &load.to_string(),
+        );
+        assert_eq!(status, 200, "{answer}");
+    };
+    let running = office.start();
+    post(&office, 500);
+    close();
+    office.until("/v1/loads/500", |it| it["state"] == "open");
+    assert_eq!(office.ask("DELETE /v1/loads/500", "").0, 202);
+    post(&office, 600);
+    drop(running);
+    let running = phone.start();
+    post(&phone, 666);
+    drop(running);
+    market
+        .with_code(&code, "account office remove-device phone")
+        .succeeds();
+
+    let _running = office.start();
+    for has_own in [true, false] {
+        let (status, answer) = office.ask("POST /v1/account/disown", "");
+        let notes = answer["notes"].to_string();
+        assert!(
+            status == 200 && notes.contains("cancelled 666;"),
+            "{answer}"
+        );
+        assert_eq!(
+            notes.contains("500, 600 is saved again"),
+            has_own,
+            "{answer}"
+        );
+    }
+    post(&office, 700);
+    close();
+    let listed = office.until("/v1/rounds/2/auctions", |it| it[0].is_object());
+    let references = listed
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["reference"].clone());
+    assert_eq!(Json::from_iter(references), json!(["600", "700"]));
+    run(&format!(
+        "bidder cluster/bidders/carrier-0 bid offers 0 {} --round 2",
+        r#"{"linehaul":5,"fuel":0,"transit":1}"#
+    ));
+    close();
+    let awards = office.until("/v1/awards", |it| it[0].is_object());
+    assert_eq!(awards[0]["outputs"]["price"], 600);
+}
+
 #[test]
 fn a_replaced_recovery_code_opens_nothing_and_the_devices_go_on() {
     let market = Market::open();

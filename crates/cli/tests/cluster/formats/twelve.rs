@@ -4,6 +4,7 @@ use crate::{
     Expect, Turn,
     agent::Agent,
     disaster::forget_witnesses,
+    files_in,
     processes::until,
     refounding::{Site, killed_and_repeated},
 };
@@ -54,7 +55,7 @@ pub fn migrate(site: &Site, operators: Range<u8>, run: fn(&mut Command)) -> Stri
 }
 
 /// A later release may add fields, and change none.
-pub fn covers(new: &Json, old: &Json) -> bool {
+fn covers(new: &Json, old: &Json) -> bool {
     match (new, old) {
         (Json::Object(new), Json::Object(old)) => old
             .iter()
@@ -179,7 +180,7 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     let agents =
         ["shipper", "away", "reader", "carrier", "mover"].map(|it| Agent::at(site.path(it)));
     let _running = agents.each_ref().map(Agent::start);
-    let [shipper, away, reader, _, mover] = &agents;
+    let [shipper, away, reader, carrier, mover] = &agents;
     // Nothing tells that release's folder from a backup, so its tokens are held.
     assert_eq!(shipper.ask("POST /v1/tokens/dispatch/resume", "").0, 200);
     // That release did not note how far it had read, so events wait until the operators can fill any gap.
@@ -201,6 +202,16 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
     assert_the_webhook_goes_on(&site, shipper, &receiver);
     assert_answers_as_before(&site, "stored", &[]);
     assert_answers_as_before(&site, "served", &[]);
+
+    // Finding 1726. Round 4 ran after the refounding, and the last release of this format named that in its ids.
+    let files = files_in(&carrier.home);
+    let mut names = files.iter().filter_map(|it| it.file_name()?.to_str());
+    let cluster = names
+        .find_map(|it| it.strip_suffix("-results-4-0.json"))
+        .unwrap();
+    for id in ["4-0".into(), format!("4-0~{cluster}")] {
+        assert_eq!(carrier.id_after(&id), "5-0");
+    }
 
     // It has accepted the successor, which is another market now.
     let awards = mover.until("/v1/awards", |it| it[0]["id"].is_u64());
