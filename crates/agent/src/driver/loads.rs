@@ -53,20 +53,10 @@ pub struct SignedRow {
 impl AgentContext {
     pub async fn poster(&self) -> Result<Arc<Bidder>, Problem> {
         let mut bidder = self.bidder().await?;
-        let coming = |it: &Bidder| {
-            let latest = it.client.rules().of(u64::MAX).first_round;
-            (latest > it.first_round).then_some(latest)
-        };
-        // It may have begun a moment ago.
-        if !bidder.may_post() && coming(&bidder).is_some() {
+        // A version that lets the party post may have begun a moment ago.
+        if !bidder.may_post() && bidder.client.rules().latest().first_round > bidder.first_round {
             self.host.timeout(TIMEOUT, bidder.client.calendar()).await;
             bidder = self.bidder().await?;
-        }
-        if let Some(round) = coming(&bidder).filter(|_| !bidder.may_post()) {
-            let reason = format!(
-                "this version of the rule lets you post no loads; a new one begins with round {round}, so try once that is the open one"
-            );
-            return Err(Problem::new(Kind::Forbidden, reason));
         }
         bidder.check_poster()?;
         Ok(bidder)
@@ -106,7 +96,13 @@ impl AgentContext {
 impl Bidder {
     fn check_poster(&self) -> Result<(), Problem> {
         let checked = self.interface().check_poster(self.client.party());
-        checked.map_err(|reason| Problem::new(Kind::Forbidden, reason))
+        checked.map_err(|mut reason| {
+            let coming = self.client.rules().latest().first_round;
+            if coming > self.first_round {
+                reason += &format!("; a new version of the rule begins with round {coming}");
+            }
+            Problem::new(Kind::Forbidden, reason)
+        })
     }
 
     /// The first round in which a load that is posted now can run.
@@ -183,12 +179,31 @@ impl Bidder {
         Ok(latest.into_values().collect())
     }
 
+    async fn only_cancels_live_loads(&self, request: &Request) -> Result<bool> {
+        let cancelled = request.cancelled();
+        if cancelled.len() < request.rows.len() {
+            return Ok(false);
+        }
+        let unlisted = self.unlisted_rows().await?;
+        let loads = &self.store.state().market.loads;
+        let is_live = |it| {
+            loads
+                .get(it, &unlisted)
+                .is_some_and(|it| it.state.is_live())
+        };
+        Ok(cancelled.into_iter().all(is_live))
+    }
+
     /// What a request would sign, or all that is wrong with it.
     async fn plan(&self, request: &Request) -> Result<Plan, Problem> {
         self.check_admitted()?;
         // In an outage this folder's knowledge must do. The operators refuse a row that it has misled.
         let is_in_touch = self.client.is_in_touch();
-        if is_in_touch {
+        if is_in_touch && self.only_cancels_live_loads(request).await? {
+            // A dead link is not noticed at once, and what is signed is sent even after the process has ended.
+            let catching_up = self.catch_up_on_loads();
+            self.host.timeout(LISTING_PATIENCE, catching_up).await;
+        } else if is_in_touch {
             self.catch_up_on_loads().await?;
         }
         self.check_earlier_runs(request).await?;

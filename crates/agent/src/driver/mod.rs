@@ -5,11 +5,11 @@
 
 pub mod account;
 pub mod arrivals;
-pub mod bid_files;
+mod bid_files;
 mod bids;
 mod disowned;
 mod drafts;
-pub mod dropping;
+mod dropping;
 mod feed;
 mod late;
 mod listing;
@@ -18,9 +18,11 @@ mod news;
 mod other_versions;
 mod profiles;
 mod reading;
+pub mod rounds;
 pub mod sending;
 pub mod standing;
 pub mod status;
+pub mod terms;
 mod tokens;
 mod tombstones;
 pub mod versions;
@@ -111,6 +113,7 @@ pub struct AgentContext {
     bids_revision: Arc<AtomicU64>,
     wanted: watch::Sender<Wanted>,
     last_page: Mutex<Option<DecodedPage>>,
+    known_terms: Mutex<terms::KnownTerms>,
     /// Held while a second client runs, since two for one market would open the same journals.
     other_market: tokio::sync::Mutex<()>,
 }
@@ -216,6 +219,7 @@ impl AgentContext {
             bids_revision: Arc::default(),
             wanted: watch::Sender::new(Wanted::NOTHING),
             last_page: Mutex::default(),
+            known_terms: Mutex::default(),
             could_start: OnceLock::new(),
             other_market: Default::default(),
             webhook_failure: Mutex::default(),

@@ -187,7 +187,7 @@ fn a_new_folder_posts_and_lists_its_latest_awards_before_it_has_read_its_past() 
 
         let is_hidden = Arc::new(parking_lot::Mutex::new(true));
         let hiding = is_hidden.clone();
-        let new = hearing(&market, SHIPPER, move |it| it.round > 34 || !*hiding.lock()).await;
+        let new = hearing(&market, SHIPPER, move |it| it.round != 35 || !*hiding.lock()).await;
         assert_eq!(new.ask("PUT", "loads/PO-0", load.clone()).await.0, 409);
         new.must("PUT", "loads/fresh?dry_run=true", load).await;
         assert_eq!(
@@ -195,10 +195,10 @@ fn a_new_folder_posts_and_lists_its_latest_awards_before_it_has_read_its_past() 
             json!({"awarded": 3, "expired": 64})
         );
         assert_eq!(
-            column(&new.list("awards?limit=2").await, "/round"),
-            json!([69, 35])
+            column(&new.list("awards?limit=1").await, "/round"),
+            json!([69])
         );
-        assert_eq!(new.ask("GET", "awards?limit=3", Value::Null).await.0, 503);
+        assert_eq!(new.ask("GET", "awards?limit=2", Value::Null).await.0, 503);
         let pages = new.machine.image().folders.into_keys();
         assert!(pages.filter(|it| it.contains("-events-")).count() < 8);
 

@@ -216,16 +216,14 @@ fn a_shipper_of_the_old_release_can_post_under_a_successor() {
             r#"post 17 {"miles":500}"#,
         )
     };
-    // Loads are sent in the first open round, which must run the new version.
-    for round in 3..first_round {
+    // The two rounds that were open still run the old version, which takes no postings.
+    for _ in 0..2 {
         let refusal = post().fails();
         assert!(
-            refusal.contains(&format!("a new one begins with round {first_round}")),
+            refusal.contains(&format!("begins with round {first_round}")),
             "{refusal}"
         );
-        site.run(&format!("admin close lane --round {round}"))
-            .succeeds();
-        site.party("lane/carrier-0", round, "results").succeeds();
+        site.run("admin close lane").succeeds();
     }
     post().succeeds();
 }
