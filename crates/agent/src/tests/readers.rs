@@ -187,7 +187,10 @@ fn a_new_folder_posts_and_lists_its_latest_awards_before_it_has_read_its_past() 
 
         let is_hidden = Arc::new(parking_lot::Mutex::new(true));
         let hiding = is_hidden.clone();
-        let new = hearing(&market, SHIPPER, move |it| it.round != 35 || !*hiding.lock()).await;
+        let new = hearing(&market, SHIPPER, move |it| {
+            it.round != 35 || !*hiding.lock()
+        })
+        .await;
         assert_eq!(new.ask("PUT", "loads/PO-0", load.clone()).await.0, 409);
         new.must("PUT", "loads/fresh?dry_run=true", load).await;
         assert_eq!(
