@@ -1,6 +1,6 @@
 //! The API of results.
 
-use super::{Answer, Round, Shared, event_stream, proofs};
+use super::{Answer, Round, Shared, event_stream, proofs, wants_exact_integers};
 use crate::{
     driver::{AgentContext, Bidder, TIMEOUT},
     model::{digits, problem::Problem, results::Results},
@@ -54,6 +54,9 @@ async fn results(
 struct Start {
     /// The first round to send. The default is to send only what is published from now on.
     from: Option<u64>,
+    /// Give the public part of every auction, as an agent with `--all` does.
+    #[serde(default)]
+    all: bool,
 }
 
 /// `ROUND-STAGE`, and `@MARKET` unless that is the cluster's first.
@@ -72,14 +75,39 @@ fn id_of(
 
 /// The first window that a reader lacks who has had this id last. `None` if it is no id.
 fn window_after(bidder: &Bidder, id: &str) -> Option<Window> {
-    let (numbers, deployment) = id.split_once('@').unwrap_or((id, "0"));
+    let (id, cluster) = split(id, '~');
+    let (numbers, deployment) = split(id, '@');
     let (round, stage) = numbers.split_once('-')?;
     let seen = bidder.window(round.parse::<u32>().ok()?.into(), stage.parse().ok()?);
-    if seen.deployment != deployment.parse::<u32>().ok()? {
+    let is_of_this_market = match deployment {
+        Some(number) => seen.deployment == number.parse::<u32>().ok()?,
+        // The first release of format 12 named none.
+        None => seen.deployment == 0 || !bidder.had_other_versions(),
+    };
+    if !is_of_this_market {
         return Some(bidder.window(0, 0));
     }
     let rules = bidder.client.rules();
-    (seen.stage < rules.of(seen.round).stages).then(|| seen.next(&*rules))
+    let mut next = (seen.stage < rules.of(seen.round).stages).then(|| seen.next(&*rules))?;
+    // Its last release named the cluster, since a refounding ran the open rounds again.
+    if let Some(name) = cluster {
+        let roster = bidder.client.roster();
+        let ancestors = &roster.lineage().0;
+        let mut clusters = ancestors
+            .iter()
+            .map(|it| &it.genesis)
+            .chain([roster.genesis()]);
+        let place = clusters.position(|it| format!("{:.16}", it.to_string()) == name)?;
+        for ancestor in &ancestors[place..] {
+            next = next.min(bidder.window(ancestor.first_void_round(seen.deployment), 0));
+        }
+    }
+    Some(next)
+}
+
+fn split(id: &str, mark: char) -> (&str, Option<&str>) {
+    id.split_once(mark)
+        .map_or((id, None), |(head, tail)| (head, Some(tail)))
 }
 
 /// Results as they are published
@@ -91,7 +119,7 @@ fn window_after(bidder: &Bidder, id: &str) -> Option<Window> {
 ))]
 async fn stream_results(
     State(context): Shared,
-    Query(Start { from }): Query<Start>,
+    Query(Start { from, all }): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     let bidder = context.bidder().await?;
@@ -105,9 +133,19 @@ async fn stream_results(
     };
     let mut current = context.bidder.subscribe();
     let replaced = async move { drop(current.wait_for(Option::is_none).await) };
-    let events = stream::try_unfold((bidder, start), async |(bidder, window)| {
-        let event = Event::default().id(id_of(window));
-        let event = event.data(digits::to_json(&bidder.results(window).await?)?);
+    let is_exact = wants_exact_integers(&headers);
+    let events = stream::try_unfold((bidder, start), move |(bidder, window)| async move {
+        let results = if all {
+            bidder.results_of_all(window).await?
+        } else {
+            bidder.results(window).await?
+        };
+        let json = if is_exact {
+            serde_json::to_string(&results)?
+        } else {
+            digits::to_json(&results)?
+        };
+        let event = Event::default().id(id_of(window)).data(json);
         let next = window.next(&*bidder.client.rules());
         anyhow::Ok(Some((event, (bidder, next))))
     });

@@ -1,9 +1,10 @@
 use crate::{
-    agent_calls::{Agent, items, with_agent},
+    agent_calls::{Agent, items, print_notes, with_agent},
     print, print_line, print_line_and_go_on,
 };
 use anyhow::{Context, Result, ensure};
 use axum::http::{Request, header};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde_json::Value;
 use std::{
@@ -13,6 +14,17 @@ use std::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const STATES: [&str; 9] = [
+    "draft",
+    "waiting",
+    "open",
+    "awarded",
+    "cancelled",
+    "expired",
+    "refused",
+    "ran",
+    "unknown",
+];
 
 /// Keep loads on the board until they are awarded, expire or are cancelled
 ///
@@ -45,6 +57,13 @@ enum Action {
         #[arg(long)]
         csv: bool,
     },
+    /// Change a load's terms. In an open auction they count at once
+    Terms {
+        /// Of the load
+        reference: String,
+        /// All your own inputs to it, as JSON: '{"terms": {"reserve": 9000, "max_transit": 24}}'
+        inputs: String,
+    },
     /// Ask for loads to be cancelled. Each is free only once its state is cancelled or expired
     Cancel(References),
     /// Post drafts, which are the loads that an earlier release left in this folder
@@ -58,13 +77,12 @@ enum Action {
 }
 
 #[derive(Debug, clap::Args, Serialize)]
-#[command(group = clap::ArgGroup::new("end").required(true).multiple(true))]
 struct AddOptions {
     /// Post them for no round that is due to close after this, as in 2027-01-12T18:00:00Z
-    #[arg(long, value_name = "TIME", group = "end")]
+    #[arg(long, value_name = "TIME")]
     expires: Option<String>,
-    /// The last round in which they may run
-    #[arg(long, value_name = "ROUND", group = "end")]
+    /// The last round in which they may run [default: with no --expires either, the first]
+    #[arg(long, value_name = "ROUND")]
     last_round: Option<u64>,
     /// The first [default: the first that takes postings]
     #[arg(long, value_name = "ROUND")]
@@ -89,8 +107,8 @@ struct AddOptions {
 
 #[derive(Debug, clap::Args, Serialize)]
 struct Search {
-    /// Only those that are draft, waiting, open, awarded, cancelled, expired, refused, ran or unknown
-    #[arg(long)]
+    /// Only those in this state
+    #[arg(long, value_parser = STATES)]
     state: Option<String>,
     /// Only those with each of these words in their reference or a parameter
     #[arg(long, value_name = "WORDS")]
@@ -108,52 +126,40 @@ pub fn run(Arguments { home, action }: Arguments) -> Result<()> {
     with_agent(&home, PATIENCE, async |agent| match &action {
         Action::Add { file, options } => add(agent, file, options).await,
         Action::List { search, csv } => list(agent, search, *csv).await,
+        Action::Terms { reference, inputs } => change_terms(agent, reference, inputs).await,
         Action::Cancel(references) => cancel(agent, references).await,
         Action::Resume(references) => resume(agent, references).await,
         Action::Events { after } => events(agent, *after).await,
     })
 }
 
-/// The rows are a CSV file's, or else JSON. This prints the answer's notes.
-pub async fn post_loads(
-    agent: &Agent<'_>,
-    options: &impl Serialize,
-    name: Option<&str>,
-    rows: Vec<u8>,
-    file: Option<&Path>,
-) -> Result<Value> {
-    let mut request = Request::post(format!(
-        "/v1/loads?{}",
-        serde_urlencoded::to_string(options)?
-    ));
-    if file.is_some() {
-        request = request.header(header::CONTENT_TYPE, "text/csv");
-    }
-    if let Some(name) = name {
-        request = request.header("Idempotency-Key", name);
-    }
-    let answer = agent.ask(request.body(rows.into())?, file).await?;
-    let answer: Value = serde_json::from_slice(&answer)?;
-    let source = file
-        .map(|it| format!("{}: ", it.display()))
-        .unwrap_or_default();
-    for note in items(&answer["notes"]).filter_map(Value::as_str) {
-        eprintln!("note: {source}{note}");
-    }
-    Ok(answer)
-}
-
 pub async fn all_loads(agent: &Agent<'_>, query: &str) -> Result<Value> {
     let path = format!("/v1/loads?limit={}&{query}", u32::MAX);
-    Ok(agent.get_json(&path).await?["loads"].take())
+    Ok(agent.get_json::<Value>(&path).await?["loads"].take())
 }
 
 async fn add(agent: &Agent<'_>, file: &Path, options: &AddOptions) -> Result<()> {
     let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let answer = post_loads(agent, options, None, text, Some(file)).await?;
+    let path = format!("/v1/loads?{}", serde_urlencoded::to_string(options)?);
+    let request = Request::post(path).header(header::CONTENT_TYPE, "text/csv");
+    let answer = agent.ask(request.body(text.into())?, Some(file)).await?;
+    let answer: Value = serde_json::from_slice(&answer)?;
+    print_notes(&answer, Some(file));
     if options.dry_run {
         return items(&answer["rows"]).try_for_each(print_line);
     }
+    print_line_and_go_on(&answer)?;
+    check_saved(&answer)
+}
+
+async fn change_terms(agent: &Agent<'_>, reference: &str, inputs: &str) -> Result<()> {
+    let reference = utf8_percent_encode(reference, NON_ALPHANUMERIC);
+    let request = Request::put(format!("/v1/loads/{reference}/terms"));
+    let answer = agent
+        .ask(request.body(inputs.to_owned().into())?, None)
+        .await?;
+    let answer: Value = serde_json::from_slice(&answer)?;
+    print_notes(&answer, None);
     print_line_and_go_on(&answer)?;
     check_saved(&answer)
 }
@@ -213,7 +219,7 @@ async fn edit(agent: &Agent<'_>, verb: &str, named: &References) -> Result<Value
 
 async fn events(agent: &Agent<'_>, mut after: u64) -> Result<()> {
     loop {
-        let page = agent.get_json(&format!("/v1/events?after={after}")).await?;
+        let page: Value = agent.get_json(&format!("/v1/events?after={after}")).await?;
         items(&page).try_for_each(print_line)?;
         match items(&page).last().and_then(|it| it["id"].as_u64()) {
             Some(last) => after = last,

@@ -3,6 +3,7 @@
 
 mod protocol_13;
 mod twelve;
+mod versions;
 
 use crate::{
     Expect, Running, Turn, bulkhead, files_in,
