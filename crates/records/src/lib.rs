@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | what is stored, and where | [`archive`], [`record`], [`voucher_store`], `cold`, `scrub` |
 //! | who may read what | `audience`, `counterparties` |
-//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], `news`, `page_index`, `long_page` |
+//! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], [`news`], `news_index`, `page_index`, `long_page` |
 //! | making vouchers | `vouching` |
 //! | fetching what is missing | [`state_sync`], `voucher_transfer`, [`handover`], `losses` |
 
@@ -24,7 +24,8 @@ pub mod holdings;
 mod long_page;
 mod losses;
 mod message;
-mod news;
+pub mod news;
+mod news_index;
 mod page_index;
 pub mod piece_reader;
 mod query_queue;
