@@ -68,7 +68,7 @@ fn an_owner_withdraws_and_confirms_in_the_round_in_which_it_loses_two_devices() 
     let named_as = |output: &str| {
         let ours = results
             .clone()
-            .filter(|it| it["private"][output] == "carrier-100000");
+            .filter(|it| it["private"]["carrier-100000"][output] == "carrier-100000");
         Json::from_iter(ours.map(|it| it["auction"].clone()))
     };
     assert_eq!(named_as("offered"), json!([1, 2, 3]));
