@@ -76,6 +76,14 @@ fn as_today(old: &mut Json) {
         if let Some(reference) = fields.get_mut("reference").filter(|it| it.is_number()) {
             *reference = reference.to_string().into();
         }
+        let facts = fields.get_mut("public_anyway").and_then(Json::as_array_mut);
+        for fact in facts.into_iter().flatten() {
+            let words = fact.as_str().unwrap();
+            let words = words.replace("Who sent", "To operators and auditors: who sent");
+            *fact = words
+                .replace("Who is handed", "To them too: who is handed")
+                .into();
+        }
         // Such results are not kept, and any five operators may vouch for them now.
         if fields.get("auctions") == Some(&json!([])) {
             fields["proof"].as_object_mut().unwrap().remove("signers");
