@@ -79,6 +79,11 @@ impl<'a> Agent<'a> {
         }
     }
 
+    /// Whether it runs in this process, for this command alone.
+    pub fn is_ours(&self) -> bool {
+        self.local.is_some()
+    }
+
     pub async fn get(&self, path: &str) -> Result<Bytes> {
         self.ask(Request::get(path).body(Bytes::new())?, None).await
     }

@@ -139,12 +139,14 @@ impl Session<'_> {
 
     /// Repeats a request while the agent says that nothing was done, for want of operators.
     pub async fn ask(&self, request: Request<Bytes>, file: Option<&Path>) -> Result<Bytes> {
+        // Through an agent that others use too, a change that is repeated could overtake a later one.
+        let may_repeat = self.agent.is_ours() || request.method().is_safe();
         let began = Instant::now();
         loop {
             let outcome = self.agent.ask(request.clone(), file).await;
             let refusal = outcome.as_ref().err().and_then(|it| it.downcast_ref());
             let is_outage = |it: &Refusal| it.code == StatusCode::SERVICE_UNAVAILABLE;
-            if !refusal.is_some_and(is_outage) || began.elapsed() > self.patience {
+            if !may_repeat || !refusal.is_some_and(is_outage) || began.elapsed() > self.patience {
                 return outcome;
             }
             sleep(POLL).await;
