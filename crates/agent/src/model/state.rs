@@ -1,6 +1,7 @@
 //! All that a folder keeps but its pages, and each way in which that changes.
 
 use super::{
+    events::LostRound,
     history::{History, Reading, Summary},
     loads::{Listings, Load, Loads},
     page::Page,
@@ -45,6 +46,17 @@ pub struct Market {
     pub orders: BTreeMap<u64, Orders>,
     /// The webhook's position. `None` stands for the moment at which the folder enters the market.
     pub delivered: Option<u64>,
+    /// By name, the markets that were other versions of this one's rule in format 12.
+    pub other_versions: BTreeMap<String, Copied>,
+}
+
+/// How much of another market this one shows.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Copied {
+    /// Its events up to this id of its own.
+    Until(u64),
+    /// It has ended.
+    All,
 }
 
 /// What the owner has left running under one version of the rule.
@@ -68,11 +80,15 @@ pub enum Change {
         position: u64,
     },
     Read(Reading),
+    /// A lost stage has turned up.
+    Found(LostRound),
     Listed(Listings),
     /// The owner has posted these drafts.
     DraftsPosted(Vec<Reference>),
-    /// These drafts have come to an end that the exchange knows nothing of.
-    DraftsEnded(Vec<Load>),
+    /// These drafts and postings have come to ends that are in none of this market's news.
+    EndedElsewhere(Vec<Load>),
+    /// With the other market's name.
+    Copied(String, Copied),
     /// With the first round of their version.
     Standing(u64, Vec<StandingBid>),
     Following(u64, Followed),
@@ -136,13 +152,15 @@ impl State {
                 self.market.delivered = Some(delivered.min(void_from.unwrap_or(u64::MAX)));
             }
             Change::Read(reading) => market.history.take_in(reading),
+            Change::Found(stage) => market.history.find(stage),
             Change::Listed(listings) => market.loads.take_in(listings),
             Change::DraftsPosted(references) => {
                 for reference in references {
                     market.loads.drafts.remove(&reference);
                 }
             }
-            Change::DraftsEnded(loads) => loads.into_iter().for_each(|it| market.loads.put(it)),
+            Change::EndedElsewhere(loads) => loads.into_iter().for_each(|it| market.loads.put(it)),
+            Change::Copied(name, copied) => drop(market.other_versions.insert(name, copied)),
             Change::Standing(version, all) => {
                 market.orders.entry(version).or_default().standing = all
             }
