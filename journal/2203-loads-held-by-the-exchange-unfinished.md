@@ -45,7 +45,7 @@ It was then merged, and 30 of 3,097 tests failed. These had their cause outside 
 | A bidder dialled workers that stood still for 9 s | A link that had been idle was given up after 8 to 12 s, and any other after 12 to 16. The test had passed by the luck of its seed | While several operators are slow and their machines answer, a link gets one more silence |
 | A damaged record went unnoticed for 60 s, and a retired rule kept its sockets | A retired rule with loads has one more round, and the tests counted on two | The tests |
 | `resting::a_new_version_ends_every_load` | The simulated bidders knew only one version, and the test's new version dropped a state that its oracle kept. The product was right | The bidders take each round's version, and the state goes on |
-| Eleven unit tests, two of sizes, the pins and the release reports | They had never been run against the new types | The tests |
+| Fourteen tests of the client and of the circuits' hash, the pins and the release reports | They had never been run against the new types | The tests |
 
 `agents.py`, `tidewater.py`, `make faults` and `make market` passed as they were. The three operators that once did not come back from a pause did so this time, and that run's cause is still not known.
 The shell that had started it ended during the pause. The kernel then sends `SIGHUP` to a process group that has stopped members, but that would have hit the other four too.
