@@ -9,7 +9,7 @@ flooders=(shipper-{2,4,6,8,10,12})
 $B admin deploy --any-network "$EXAMPLES/lane.bh" --shards 1 --memory 1GiB --disk 8GiB --for-rtt-ms 1 --for-mbit 10000 >/dev/null || exit 2
 admit lane shipper-0 "${flooders[@]}" >/dev/null || exit 2
 $B admin limit lane shipper-0 "${flooders[@]}" --postings 1 --sheets 100 --borrow yes >/dev/null || exit 2
-$B admin limit lane --pool 10 >/dev/null || exit 2
+$B admin limit lane --pool 29 >/dev/null || exit 2
 close_two() { for _ in 1 2; do $B admin close lane >/dev/null || exit 2; done; }
 # The quotas hold from round 2.
 close_two
