@@ -16,7 +16,7 @@ The second is the likely one, since a report follows its results within a second
 
 | option | why not, or why |
 | --- | --- |
-| Run the loads without terms | `lane` reads absent terms as no limit, so the load would go to a bid above its reserve |
+| Run the loads without terms | A rule may read absent terms as no limit, and then the load would go to a bid above its reserve |
 | Stop the rule, as for lost state | Every party would have to be admitted again, for something that shippers can simply post again |
 | Give the open round up too | It throws away saved bids on new loads and on the administrators' auctions, and its successor would have no head to follow |
 | Take the runs out of the listing | Their numbers are given out, and bids name the later ones |
@@ -44,4 +44,5 @@ The plan also called a rule stuck whose round had its first stage stored, and so
 ## Tests
 
 `ledger::loads::tests::lives::losses` has each case in the ledger. On real processes, `a_load_whose_resting_terms_are_lost_...` and `a_rule_stops_and_refuses_bids_...` have the last two.
+The first passed without its safeguard at first: `lane` makes no deal without terms. It now runs a rule that does.
 No test on real processes loses a round before its report, since nothing there can hold the report back. There is no model of these rules: each is one step of the ledger, with no message.

@@ -3,13 +3,17 @@
 
 mod plans;
 
+use crate::resting::{POSTED_TOTAL, lasting_market};
 use bulkhead_control::message::ControlMessage;
 use bulkhead_lab::{
     intercept::{Insider, Meddler, Message, TappedLink},
     simulate::{Cluster, Disaster, LANE, Member, Scenario, stage},
 };
 use bulkhead_primitives::{OperatorId, Time, Window};
-use bulkhead_protocol::admin::{Request, Status};
+use bulkhead_protocol::{
+    admin::{Request, Status},
+    record::Record,
+};
 use bulkhead_workload::Arbitrary;
 use rand::{RngExt, seq::SliceRandom};
 use std::{num::NonZeroU64, ops::Range, time::Duration};
@@ -83,6 +87,27 @@ fn four_lost_disks_cost_nothing() {
         });
         let staged = staged.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
         assert_eq!(staged.audits[0].0.ledger().unwrap().resumptions(), 1);
+    }
+}
+
+/// The seeds are renewed and erased in every round, and the terms move between two shards.
+#[test]
+fn nor_a_load_or_its_terms_while_those_rest() {
+    for seed in 0..6 {
+        let rule = [LANE, POSTED_TOTAL][seed as usize % 2];
+        let staged = stage(seed, lasting_market(rule, 2), async |cluster| {
+            near_a_close(cluster, 2..6).await;
+            let lost = draw_lost(cluster, 4, &[]);
+            cluster.suffer(disaster(cluster, lost)).await.unwrap();
+        });
+        let staged = staged.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        let record = &staged.audits[0].0;
+        let ledger = record.ledger().unwrap();
+        let last_before = ledger.deployments()[0].first_since_disaster().round - 1;
+        let mut shards = record.shards.iter();
+        let has_terms =
+            |it: &Record| it.shard().window.round == last_before && !it.loads.resting.0.is_empty();
+        assert!(shards.any(has_terms), "no terms rested under seed {seed}");
     }
 }
 

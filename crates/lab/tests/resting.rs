@@ -21,7 +21,7 @@ use bulkhead_protocol::{
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
 
-const POSTED_TOTAL: &str = include_str!("../src/simulate/posted_total.bh");
+pub const POSTED_TOTAL: &str = include_str!("../src/simulate/posted_total.bh");
 const POSTED_GROUPS: &str = include_str!("../src/simulate/posted_groups.bh");
 const ROUNDS: u64 = 10;
 const SHIPPERS: u8 = 1;

@@ -1,10 +1,13 @@
 //! Going on although damage to the survivors' disks has cost a round's record.
 
-use super::{ALL, Exchange, once, postings::with_a_shipper};
+use super::{
+    ALL, Exchange, once,
+    postings::{with_a_shipper, with_a_shipper_under},
+};
 use crate::{
     Expect,
     agent::Agent,
-    files_in,
+    example, files_in,
     loads::{await_saved, await_states},
     processes::until,
 };
@@ -295,7 +298,13 @@ fn lose_books(exchange: &Exchange, round: u64) {
 
 #[test]
 fn a_load_whose_resting_terms_are_lost_is_not_awarded_without_them_and_the_market_goes_on() {
-    let (mut exchange, agent) = with_a_shipper();
+    let lane = fs::read_to_string(example("lane")).unwrap();
+    let without_limits = lane.replace(
+        "terms.and_then(|terms| award(quotes, terms, lot))",
+        "award(quotes, terms.or({ reserve: 4000000, max_transit: 99 }), lot)",
+    );
+    assert_ne!(lane, without_limits);
+    let (mut exchange, agent) = with_a_shipper_under(&without_limits);
     with_a_carrier(&exchange);
     let running = agent.start();
     assert_eq!(add_load(&agent, 1, "last_round=90").0, 200);

@@ -1,15 +1,17 @@
 //! A shipper's loads outlast a disaster.
 
 use super::{ALL, Exchange, once};
-use crate::{Expect, agent::Agent, example, loads::await_states};
+use crate::{agent::Agent, example, loads::await_states};
 
 pub(super) fn with_a_shipper() -> (Exchange, Agent) {
+    with_a_shipper_under(&std::fs::read_to_string(example("lane")).unwrap())
+}
+
+pub(super) fn with_a_shipper_under(source: &str) -> (Exchange, Agent) {
     let mut exchange = Exchange::configured();
     exchange.start(ALL);
-    exchange
-        .run("admin deploy --any-network")
-        .arg(example("lane"))
-        .succeeds();
+    std::fs::write(exchange.path("lane.bh"), source).unwrap();
+    exchange.ok("admin deploy --any-network lane.bh");
     let key = exchange.ok("bidder shipper init --cluster cluster.toml --deployment lane");
     exchange.ok(&format!("admin admit lane shipper-0={}", key.trim()));
     let agent = Agent::at(exchange.path("shipper"));
