@@ -23,7 +23,7 @@ pub struct Column {
     origin: Option<Arc<Origin>>,
 }
 
-/// How a column came about. It is noted only where a repeated merge will ask.
+/// How a column came about. It is noted only where a merge will ask.
 pub enum Origin {
     Traced(Lineage),
     /// It is `value` where `flag` holds, and zero elsewhere.

@@ -12,7 +12,12 @@
 mod survey;
 mod table;
 
-use super::{Machine, counters::RunSums, idempotent::Idempotent, tournament::Merge};
+use super::{
+    Machine,
+    counters::RunSums,
+    idempotent::Idempotent,
+    tournament::{Merge, unblanked},
+};
 use crate::{
     column::{Column, Origin},
     lineage::Lineage,
@@ -26,7 +31,8 @@ use bulkhead_language::{
 };
 use bulkhead_mpc_core::{MpcBackend, Template};
 use std::{collections::BTreeMap, sync::Arc};
-use survey::{Key, Repeat, Survey};
+pub use survey::{Key, keys_of};
+use survey::{Repeat, Survey};
 use table::Table;
 
 /// The limits on a heat's size that are tried. In the largest, two layers of wide gates take all of
@@ -82,7 +88,7 @@ impl Rankings {
         }
     }
 
-    /// Notes in the result of an operation on scalars what a repeated merge will ask of it.
+    /// Notes in the result of an operation on scalars what a merge will ask of it.
     pub fn note_computed(&self, var: Var, op: &Op, operands: &[Column], result: &mut Column) {
         if self.survey.is_blanked(var)
             && let (Op::Select { .. }, [flag, value, otherwise]) = (op, operands)
@@ -215,31 +221,19 @@ impl Entrants {
     /// Rows that were zeroed under their flag enter as they were before. Their keys are then the same
     /// in every pass, what was public still is, and the gates that zero them never run.
     fn of(circuit: &mut Circuit, rows: &[Column], first: Key) -> Self {
-        let is_flag = first.is_descending && rows[first.column].scalar == Scalar::Bool;
-        let mut entrants = Self {
-            columns: rows.to_vec(),
-            flag: is_flag.then_some(first.column),
-            counts: Wire::ONE,
-        };
-        if !is_flag {
-            return entrants;
+        let flag = first.is_flag(rows).then_some(first.column);
+        match unblanked(circuit, rows, first) {
+            Some(columns) => Self {
+                columns,
+                flag,
+                counts: rows[first.column].wires(circuit).remove(0),
+            },
+            None => Self {
+                columns: rows.to_vec(),
+                flag,
+                counts: Wire::ONE,
+            },
         }
-        let present = rows[first.column].wires(circuit).remove(0);
-        let before_blanking = |(place, column): (usize, &Column)| match column.origin() {
-            _ if place == first.column || column.as_uniform() == Some(0) => Some(column.clone()),
-            Some(Origin::Blanked { flag, value })
-                if flag.wires(circuit)[0].is_same_as(&present) =>
-            {
-                Some(value.clone())
-            }
-            _ => None,
-        };
-        // Only if all of an empty slot is zeros does it not matter which of them is chosen.
-        if let Some(columns) = rows.iter().enumerate().map(before_blanking).collect() {
-            entrants.columns = columns;
-            entrants.counts = present;
-        }
-        entrants
     }
 
     /// One number whose unsigned order is that of these keys.

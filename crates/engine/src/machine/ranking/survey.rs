@@ -3,6 +3,7 @@
 //! This is value numbering that takes no notice of where rows lie. So it is only a guess at what is
 //! worth remembering, and a [`Lineage`](crate::lineage::Lineage) has the last word.
 
+use crate::column::Column;
 use bulkhead_compiler::Compiled;
 use bulkhead_language::{
     ir::{Block, Op, Statement, Var},
@@ -15,6 +16,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 pub struct Key {
     pub column: usize,
     pub is_descending: bool,
+}
+
+impl Key {
+    /// Whether it is a flag that puts the rows that have it first.
+    pub fn is_flag(self, rows: &[Column]) -> bool {
+        self.is_descending && rows[self.column].scalar == Scalar::Bool
+    }
 }
 
 /// One merge of a *series*, all of whose orders end in the same keys.
@@ -44,7 +52,7 @@ pub struct Survey {
     by_formula: HashMap<(Op, Scalar), Var>,
     /// The classes of the keys that stay the same, and all that they are computed from.
     traced: BTreeSet<Var>,
-    /// The classes that enter a repeated merge with zeros in its empty slots.
+    /// The classes that enter a merge with zeros in its empty slots.
     blanked: BTreeSet<Var>,
 }
 
@@ -74,12 +82,17 @@ impl Survey {
             });
         }
         let mut survey = Self::default();
-        if merges.len() < 2 {
+        if merges.is_empty() {
             return survey;
         }
         survey.classify(compiled, stage);
         let mut by_last_key = BTreeMap::<_, Vec<_>>::new();
         for merge in merges {
+            for &list in merge.lists {
+                if survey.before_blanking(&merge, list).is_some() {
+                    survey.blanked.insert(survey.class(list));
+                }
+            }
             let last_key = survey.key_classes(&merge).pop();
             by_last_key.entry(last_key).or_default().push(merge);
         }
@@ -194,11 +207,6 @@ impl Survey {
         }
         let count = merges.len();
         for (place, merge) in merges.into_iter().enumerate() {
-            for &list in merge.lists {
-                if self.before_blanking(&merge, list).is_some() {
-                    self.blanked.insert(self.class(list));
-                }
-            }
             let repeat = Repeat {
                 series,
                 is_first: place == 0,
@@ -214,7 +222,7 @@ impl Survey {
 
 /// The order of a [merge](Op::Reduce), if it compares its columns as they are, or negated. There is at
 /// least one key.
-fn keys_of(body: &Block) -> Option<Vec<Key>> {
+pub fn keys_of(body: &Block) -> Option<Vec<Key>> {
     let definition = |var: Var| {
         let statement = body.statements.iter().find(|it| it.results == [var]);
         statement.map(|statement| &statement.op)

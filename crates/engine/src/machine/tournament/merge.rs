@@ -98,12 +98,19 @@ impl Merge {
         })
     }
 
+    /// Whether it has two places, and it does not matter which of two equal rows is second.
+    pub fn keeps_only_keys_of_second(&self) -> bool {
+        let is_kept_whole = |field: &Vec<usize>| field.len() > 1 && !self.keys.contains(field);
+        self.places == 2 && !self.fields.iter().any(is_kept_whole)
+    }
+
     /// Arguments for [`Self::order`]: the keys of the first so many places at the head, end to end,
     /// and zero elsewhere.
     pub fn at_head(&self, circuit: &mut Circuit, rows: &[Column], places: usize) -> Vec<Column> {
+        let lanes = places * rows[self.keys[0][0]].lanes;
         let mut moved: Vec<_> = rows
             .iter()
-            .map(|rows| Column::uniform(rows.scalar, places * rows.lanes, 0))
+            .map(|rows| Column::uniform(rows.scalar, lanes, 0))
             .collect();
         for key in &self.keys {
             let parts: Vec<_> = key[..places].iter().map(|&column| &rows[column]).collect();

@@ -5,7 +5,7 @@
 //! Each list then takes the smallest heats that get it to the top in that many: a heat costs the
 //! square of its size.
 
-use super::{Merge, placing::classes};
+use super::{Merge, losers::Draw, placing::classes};
 use crate::{column::Column, segments::Segments};
 use bulkhead_circuit::{Circuit, Cost, CostModel, Number};
 use bulkhead_mpc_core::Template;
@@ -23,7 +23,7 @@ const MEETINGS_A_LATE_WINNER: usize = 16;
 const ANDS_A_BID_MAX: u64 = 6;
 const WIDE_ANDS_A_BID_MAX: u64 = 48;
 /// This bounds the memory of one stage.
-const COMPARED_BITS_MAX: u64 = 1 << 25;
+pub(super) const COMPARED_BITS_MAX: u64 = 1 << 25;
 
 /// Where a tournament stands before a stage.
 #[derive(Clone, Copy, Default)]
@@ -87,13 +87,13 @@ impl Heats {
 }
 
 /// For each length of a list that is still contested, how many lists have it.
-type Lengths = BTreeMap<u32, u64>;
+pub(super) type Lengths = BTreeMap<u32, u64>;
 
-struct Prices {
-    shape: CostModel,
+pub(super) struct Prices {
+    pub shape: CostModel,
     places: usize,
-    key_bits: usize,
-    row_bits: usize,
+    pub key_bits: usize,
+    pub row_bits: usize,
     feeds_another: bool,
 }
 
@@ -111,10 +111,10 @@ struct Entry {
 
 /// What one stage of heats comes to.
 #[derive(Default)]
-struct Field {
+pub(super) struct Field {
     /// By the size of their heats.
-    entrants: BTreeMap<u32, usize>,
-    meetings: usize,
+    pub entrants: BTreeMap<u32, usize>,
+    pub meetings: usize,
 }
 
 impl Merge {
@@ -127,7 +127,8 @@ impl Merge {
         circuit: &mut Circuit,
         bids: usize,
     ) -> Stage {
-        self.cheapest(segments, rows, standing, circuit, bids).0
+        let (prices, lengths, entry) = self.survey(segments, rows, standing, circuit, bids);
+        prices.cheapest(&lengths, entry).0
     }
 
     /// What the whole of that way costs.
@@ -139,18 +140,37 @@ impl Merge {
         circuit: &mut Circuit,
         bids: usize,
     ) -> Cost {
-        self.cheapest(segments, rows, Standing::with_places(filled), circuit, bids)
-            .1
+        let standing = Standing::with_places(filled);
+        let (prices, lengths, entry) = self.survey(segments, rows, standing, circuit, bids);
+        prices.cheapest(&lengths, entry).1
     }
 
-    fn cheapest(
+    /// For rows that have met nobody yet. `None` unless it pays for winners to take their
+    /// [losers](super::losers) along.
+    pub(super) fn draw_with_losers(
+        &self,
+        segments: &Segments,
+        rows: &[Column],
+        circuit: &mut Circuit,
+        bids: usize,
+    ) -> Option<Draw> {
+        if !self.keeps_only_keys_of_second() {
+            return None;
+        }
+        let standing = Standing::with_places(1);
+        let (prices, lengths, entry) = self.survey(segments, rows, standing, circuit, bids);
+        let (_, plain) = prices.cheapest(&lengths, entry);
+        Draw::cheapest(&prices, &lengths, entry.lead, plain)
+    }
+
+    fn survey(
         &self,
         segments: &Segments,
         rows: &[Column],
         standing: Standing,
         circuit: &mut Circuit,
         bids: usize,
-    ) -> (Stage, Cost) {
+    ) -> (Prices, Lengths, Entry) {
         let Standing {
             filled,
             lone_percent,
@@ -191,14 +211,12 @@ impl Merge {
             .flat_map(|key| rows[key[0]].wires(circuit))
             .collect();
         let lead = circuit.lead(&key);
-        prices.cheapest(
-            &lengths,
-            Entry {
-                filled,
-                lead,
-                lone_percent,
-            },
-        )
+        let entry = Entry {
+            filled,
+            lead,
+            lone_percent,
+        };
+        (prices, lengths, entry)
     }
 }
 
@@ -294,11 +312,18 @@ impl Prices {
         }
         // Each row is kept once for each place that it may end up in.
         let destinations: usize = (0..filled).map(|place| self.places - place).sum();
+        let placing = self.placing(field, self.row_bits, destinations, self.places);
+        Some(self.shape.comparison(self.key_bits, comparisons, lead) + placing)
+    }
+
+    /// Of counting who comes in so many `places`, and of keeping so many `bits` of each entrant, once
+    /// for each of its `destinations`.
+    pub fn placing(&self, field: &Field, bits: usize, destinations: usize, places: usize) -> Cost {
         let classes = classes(self.shape, &field.entrants);
         let mut placing = Cost::default();
         for &(size, entrants) in &classes {
             let lanes = entrants * destinations;
-            let cost = self.shape.keeping(size as usize - 1, self.row_bits, lanes);
+            let cost = self.shape.keeping(size as usize - 1, bits, lanes);
             placing.layers = placing.layers.max(cost.layers);
             placing.work = placing.work.saturating_add(cost.work);
         }
@@ -306,15 +331,15 @@ impl Prices {
         // beyond that.
         let largest_heat = classes.first().map_or(0, |&(size, _)| size as usize);
         let counts_in_one = !self.shape.is_wide() || largest_heat <= Template::FAN_IN_MAX + 1;
-        if self.places > 1 && !counts_in_one {
-            placing.layers = placing.layers.max(self.places as u32 + 1);
+        if places > 1 && !counts_in_one {
+            placing.layers = placing.layers.max(places as u32 + 1);
         }
-        Some(self.shape.comparison(self.key_bits, comparisons, lead) + placing)
+        placing
     }
 }
 
 /// Plays one stage on paper, with each list cut as [`Segments::cut`] cuts it.
-fn advance(lengths: &Lengths, size: impl Fn(u32) -> u32) -> (Lengths, Field) {
+pub(super) fn advance(lengths: &Lengths, size: impl Fn(u32) -> u32) -> (Lengths, Field) {
     let mut next = Lengths::new();
     let mut field = Field::default();
     for (&length, &lists) in lengths {

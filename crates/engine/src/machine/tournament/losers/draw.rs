@@ -1,0 +1,165 @@
+//! Whether winners take their losers along, in how many stages, and how large each heat is. Only
+//! public sizes decide, and only whole numbers are used.
+
+use crate::machine::tournament::stages::{COMPARED_BITS_MAX, Field, Lengths, Prices, advance};
+use bulkhead_circuit::Cost;
+use std::collections::BTreeMap;
+
+/// A winner takes along a key for each stage, so its gates grow as the square of this.
+const STAGES_MAX: u32 = 8;
+/// The largest heat that is tried in the last stage, in the one before, and in any other.
+const LARGEST_HEATS: [u32; 3] = [50, 15, 8];
+/// A comparison takes about so many times the work of keeping its key.
+const COMPARING: u64 = 3;
+
+/// The cheapest heats that take a list of any length to the top in some number of stages.
+pub struct Draw {
+    stages: u32,
+    key_bits: u64,
+    row_bits: u64,
+    /// By a list's length, and the stages that it has played.
+    known: BTreeMap<(u32, u32), Option<Way>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Way {
+    /// In bits that are kept.
+    work: u64,
+    /// Of its next heats.
+    size: u32,
+}
+
+impl Draw {
+    /// `None` unless one costs less than a `plain` tournament does.
+    pub(in crate::machine::tournament) fn cheapest(
+        prices: &Prices,
+        lengths: &Lengths,
+        lead: u32,
+        plain: Cost,
+    ) -> Option<Self> {
+        let (&longest, _) = lengths.last_key_value()?;
+        let levels = longest.next_power_of_two().ilog2();
+        let mut best = None;
+        let mut best_cost = prices.shape.total(plain);
+        for stages in 2..=levels.min(STAGES_MAX) {
+            // Each stage takes a comparison and a choice, and so does the losers' heat.
+            let least = Cost {
+                layers: 2 * (stages + 1),
+                work: 0,
+            };
+            if prices.shape.total(least) >= best_cost {
+                break;
+            }
+            let mut draw = Self {
+                stages,
+                key_bits: prices.key_bits as u64,
+                row_bits: prices.row_bits as u64,
+                known: BTreeMap::new(),
+            };
+            if let Some(cost) = draw.cost(prices, lengths, lead)
+                && prices.shape.total(cost) < best_cost
+            {
+                best_cost = prices.shape.total(cost);
+                best = Some(draw);
+            }
+        }
+        best
+    }
+
+    /// For each length that a list has after so many stages, the most entrants of its next heats.
+    pub(super) fn sizes(
+        &mut self,
+        lengths: impl Iterator<Item = u32>,
+        played: u32,
+    ) -> BTreeMap<u32, u32> {
+        let mut sizes = BTreeMap::new();
+        for length in lengths {
+            let size = || self.way(length, played).map_or(2, |way| way.size);
+            sizes.entry(length).or_insert_with(size);
+        }
+        sizes
+    }
+
+    /// `None` if the stages are too few, or one would take too much memory.
+    fn cost(&mut self, prices: &Prices, lengths: &Lengths, mut lead: u32) -> Option<Cost> {
+        self.way(*lengths.last_key_value()?.0, 0)?;
+        let lists = lengths.values().sum::<u64>() as usize;
+        let mut lengths = lengths.clone();
+        let mut cost = Cost::default();
+        let mut played = 0;
+        while !lengths.is_empty() {
+            let sizes = self.sizes(lengths.keys().copied(), played);
+            let (next, field) = advance(&lengths, |length| sizes[&length]);
+            let winner_bits = prices.row_bits + played as usize * prices.key_bits;
+            cost = cost + stage(prices, field, lead, winner_bits, prices.key_bits)?;
+            lengths = next;
+            lead = 0;
+            played += 1;
+        }
+        let losers = Field {
+            entrants: BTreeMap::from([(played, played as usize * lists)]),
+            meetings: (played * (played - 1) / 2) as usize * lists,
+        };
+        Some(cost + stage(prices, losers, 0, prices.key_bits, 0)?)
+    }
+
+    /// `None` if the stages that are left are too few.
+    fn way(&mut self, length: u32, played: u32) -> Option<Way> {
+        if length <= 1 {
+            return Some(Way { work: 0, size: 2 });
+        }
+        let later_stages = self.stages.checked_sub(played + 1)?;
+        if let Some(&known) = self.known.get(&(length, played)) {
+            return known;
+        }
+        let largest = LARGEST_HEATS[(later_stages as usize).min(LARGEST_HEATS.len() - 1)];
+        let with_size = |size: u32| {
+            let heats = length.div_ceil(size);
+            let rest = self.way(heats, played + 1)?;
+            let larger_heats = length % heats;
+            let work = u64::from(heats - larger_heats) * self.heat(length / heats, played)
+                + u64::from(larger_heats) * self.heat(length / heats + 1, played)
+                + rest.work;
+            Some(Way { work, size })
+        };
+        let way = (2..=largest.min(length)).filter_map(with_size).min();
+        self.known.insert((length, played), way);
+        way
+    }
+
+    /// The work of one heat.
+    fn heat(&self, size: u32, played: u32) -> u64 {
+        let size = u64::from(size);
+        let winner_bits = self.row_bits + u64::from(played) * self.key_bits;
+        let keeping = match size {
+            0 | 1 => 0,
+            2 => winner_bits,
+            _ => size * (winner_bits + self.key_bits),
+        };
+        size * (size - 1) / 2 * COMPARING * self.key_bits + keeping
+    }
+}
+
+/// One stage, which keeps so many bits of each winner and of each runner-up. `None` if it would take
+/// too much memory.
+fn stage(
+    prices: &Prices,
+    mut field: Field,
+    lead: u32,
+    winner_bits: usize,
+    second_bits: usize,
+) -> Option<Cost> {
+    if (field.meetings * prices.key_bits) as u64 > COMPARED_BITS_MAX {
+        return None;
+    }
+    let shape = prices.shape;
+    let pairs = field.entrants.remove(&2).unwrap_or(0) / 2;
+    let of_pairs = shape.keeping(1, winner_bits, pairs);
+    let places = 1 + usize::from(second_bits > 0);
+    let of_larger = prices.placing(&field, winner_bits + second_bits, 1, places);
+    let keeping = Cost {
+        layers: of_pairs.layers.max(of_larger.layers),
+        work: of_pairs.work.saturating_add(of_larger.work),
+    };
+    Some(shape.comparison(prices.key_bits, field.meetings, lead) + keeping)
+}
