@@ -25,6 +25,17 @@ const CHOICES: [(&str, u64); 10] = [
     ),
 ];
 
+/// These read only the key of the second row, so winners can take their losers along.
+const SECOND_PRICES: [&str; 4] = [
+    "{ let [best, rival] = offers.smallest(2, |offer| offer.price); (best, rival.map(|it| it.price)) }",
+    "{ let [best, rival] = some.smallest(2, |offer| offer.price); (best, rival.map(|it| it.price)) }",
+    "{ let [best, rival] = few.smallest(2, |offer| (offer.score, offer.price)); (best, rival.map(|it| it.score)) }",
+    "{
+        let [best, rival] = some.min_of_each_sender(|offer| offer.score).smallest(2, |offer| offer.price);
+        (best, rival.filter(|it| it.price < 2).map(|it| it.price))
+    }",
+];
+
 pub fn program(choice: &str) -> String {
     format!(
         "committee 7 tolerating 2;
@@ -50,6 +61,7 @@ fn every_shape_chooses_the_same_rows() {
         .map(|(choice, _)| choice)
         .into_iter()
         .chain(others)
+        .chain(SECOND_PRICES)
         .map(program)
     {
         let central = bulkhead_language::lower(&source).unwrap();
@@ -101,4 +113,24 @@ fn heats_take_fewer_exchanges_than_pairs() {
             .exchanges;
         assert!(exchanges < in_pairs, "{choice}: {exchanges}");
     }
+}
+
+#[test]
+fn a_second_price_opens_few_more_bits_than_the_best_row_alone() {
+    let opened_bits = |choice: &str| {
+        let source = program(choice).replace("price: u3", "price: u32");
+        let engine = engine(&source, false).with_shape(CostModel::wide(50_000, 24));
+        let plan = Arbitrary {
+            rounds: 1,
+            auctions: 20,
+            members: 200,
+            slots: 1,
+            ..Arbitrary::default()
+        };
+        let rehearsal = rehearse(&engine, &plan.generate(engine.interface())).unwrap();
+        rehearsal.joints[0].opened_bits
+    };
+    let best = opened_bits("some.min_by(|offer| offer.price)");
+    let both = opened_bits(SECOND_PRICES[1]);
+    assert!(both < best * 3 / 2, "{both} against {best}");
 }

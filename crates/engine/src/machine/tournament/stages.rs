@@ -89,6 +89,15 @@ impl Heats {
 /// For each length of a list that is still contested, how many lists have it.
 pub(super) type Lengths = BTreeMap<u32, u64>;
 
+pub(super) fn contested(lists: &Segments) -> Lengths {
+    let mut lengths = Lengths::new();
+    for length in lists.lengths().filter(|&length| length > 1) {
+        *lengths.entry(length).or_default() += 1;
+    }
+    lengths
+}
+
+#[derive(Clone, Copy)]
 pub(super) struct Prices {
     pub shape: CostModel,
     places: usize,
@@ -160,7 +169,7 @@ impl Merge {
         let standing = Standing::with_places(1);
         let (prices, lengths, entry) = self.survey(segments, rows, standing, circuit, bids);
         let (_, plain) = prices.cheapest(&lengths, entry);
-        Draw::cheapest(&prices, &lengths, entry.lead, plain)
+        Draw::cheaper_than(plain, prices, &lengths, entry.lead)
     }
 
     fn survey(
@@ -201,10 +210,6 @@ impl Merge {
             row_bits: bits(&self.fields),
             feeds_another: standing.feeds_another,
         };
-        let mut lengths = Lengths::new();
-        for length in segments.lengths().filter(|&length| length > 1) {
-            *lengths.entry(length).or_default() += 1;
-        }
         let key: Number = self
             .keys
             .iter()
@@ -216,7 +221,7 @@ impl Merge {
             lead,
             lone_percent,
         };
-        (prices, lengths, entry)
+        (prices, contested(segments), entry)
     }
 }
 

@@ -1,7 +1,10 @@
 //! Whether winners take their losers along, in how many stages, and how large each heat is. Only
 //! public sizes decide, and only whole numbers are used.
 
-use crate::machine::tournament::stages::{COMPARED_BITS_MAX, Field, Lengths, Prices, advance};
+use crate::machine::tournament::stages::{
+    COMPARED_BITS_MAX, Field, Lengths, Prices, advance, contested,
+};
+use crate::segments::Segments;
 use bulkhead_circuit::Cost;
 use std::collections::BTreeMap;
 
@@ -9,14 +12,16 @@ use std::collections::BTreeMap;
 const STAGES_MAX: u32 = 8;
 /// The largest heat that is tried in the last stage, in the one before, and in any other.
 const LARGEST_HEATS: [u32; 3] = [50, 15, 8];
+/// The limits on all heats that are tried. One large heat costs every list of its batch a layer.
+const HEAT_LIMITS: [u32; 3] = [4, 8, 50];
 /// A comparison takes about so many times the work of keeping its key.
 const COMPARING: u64 = 3;
 
 /// The cheapest heats that take a list of any length to the top in some number of stages.
 pub struct Draw {
+    prices: Prices,
     stages: u32,
-    key_bits: u64,
-    row_bits: u64,
+    heat_max: u32,
     /// By a list's length, and the stages that it has played.
     known: BTreeMap<(u32, u32), Option<Way>>,
 }
@@ -31,36 +36,52 @@ struct Way {
 
 impl Draw {
     /// `None` unless one costs less than a `plain` tournament does.
-    pub(in crate::machine::tournament) fn cheapest(
-        prices: &Prices,
+    pub(in crate::machine::tournament) fn cheaper_than(
+        plain: Cost,
+        prices: Prices,
         lengths: &Lengths,
         lead: u32,
-        plain: Cost,
+    ) -> Option<Self> {
+        Self::cheapest(prices, lengths, 0, lead, prices.shape.total(plain))
+    }
+
+    /// For the lists that a first stage has left, whose heats were not of this draw.
+    pub(super) fn after_early_stage(self, lists: &Segments) -> Self {
+        Self::cheapest(self.prices, &contested(lists), 1, 0, u128::MAX).unwrap_or(self)
+    }
+
+    fn cheapest(
+        prices: Prices,
+        lengths: &Lengths,
+        played: u32,
+        lead: u32,
+        mut cost_max: u128,
     ) -> Option<Self> {
         let (&longest, _) = lengths.last_key_value()?;
         let levels = longest.next_power_of_two().ilog2();
         let mut best = None;
-        let mut best_cost = prices.shape.total(plain);
-        for stages in 2..=levels.min(STAGES_MAX) {
-            // Each stage takes a comparison and a choice, and so does the losers' heat.
+        for stages in played + 1..=STAGES_MAX.min(played + levels) {
+            // Each stage takes a comparison and a choice.
             let least = Cost {
-                layers: 2 * (stages + 1),
+                layers: 2 * (stages - played),
                 work: 0,
             };
-            if prices.shape.total(least) >= best_cost {
+            if prices.shape.total(least) >= cost_max {
                 break;
             }
-            let mut draw = Self {
-                stages,
-                key_bits: prices.key_bits as u64,
-                row_bits: prices.row_bits as u64,
-                known: BTreeMap::new(),
-            };
-            if let Some(cost) = draw.cost(prices, lengths, lead)
-                && prices.shape.total(cost) < best_cost
-            {
-                best_cost = prices.shape.total(cost);
-                best = Some(draw);
+            for heat_max in HEAT_LIMITS {
+                let mut draw = Self {
+                    prices,
+                    stages,
+                    heat_max,
+                    known: BTreeMap::new(),
+                };
+                if let Some(cost) = draw.cost(lengths, played, lead)
+                    && prices.shape.total(cost) < cost_max
+                {
+                    cost_max = prices.shape.total(cost);
+                    best = Some(draw);
+                }
             }
         }
         best
@@ -81,12 +102,12 @@ impl Draw {
     }
 
     /// `None` if the stages are too few, or one would take too much memory.
-    fn cost(&mut self, prices: &Prices, lengths: &Lengths, mut lead: u32) -> Option<Cost> {
-        self.way(*lengths.last_key_value()?.0, 0)?;
+    fn cost(&mut self, lengths: &Lengths, mut played: u32, mut lead: u32) -> Option<Cost> {
+        self.way(*lengths.last_key_value()?.0, played)?;
+        let prices = self.prices;
         let lists = lengths.values().sum::<u64>() as usize;
         let mut lengths = lengths.clone();
         let mut cost = Cost::default();
-        let mut played = 0;
         while !lengths.is_empty() {
             let sizes = self.sizes(lengths.keys().copied(), played);
             let (next, field) = advance(&lengths, |length| sizes[&length]);
@@ -95,6 +116,9 @@ impl Draw {
             lengths = next;
             lead = 0;
             played += 1;
+        }
+        if played == 1 {
+            return Some(cost);
         }
         let losers = Field {
             entrants: BTreeMap::from([(played, played as usize * lists)]),
@@ -113,6 +137,7 @@ impl Draw {
             return known;
         }
         let largest = LARGEST_HEATS[(later_stages as usize).min(LARGEST_HEATS.len() - 1)];
+        let largest = largest.min(self.heat_max).min(length);
         let with_size = |size: u32| {
             let heats = length.div_ceil(size);
             let rest = self.way(heats, played + 1)?;
@@ -122,7 +147,7 @@ impl Draw {
                 + rest.work;
             Some(Way { work, size })
         };
-        let way = (2..=largest.min(length)).filter_map(with_size).min();
+        let way = (2..=largest).filter_map(with_size).min();
         self.known.insert((length, played), way);
         way
     }
@@ -130,20 +155,21 @@ impl Draw {
     /// The work of one heat.
     fn heat(&self, size: u32, played: u32) -> u64 {
         let size = u64::from(size);
-        let winner_bits = self.row_bits + u64::from(played) * self.key_bits;
+        let key_bits = self.prices.key_bits as u64;
+        let winner_bits = self.prices.row_bits as u64 + u64::from(played) * key_bits;
         let keeping = match size {
             0 | 1 => 0,
             2 => winner_bits,
-            _ => size * (winner_bits + self.key_bits),
+            _ => size * (winner_bits + key_bits),
         };
-        size * (size - 1) / 2 * COMPARING * self.key_bits + keeping
+        size * (size - 1) / 2 * COMPARING * key_bits + keeping
     }
 }
 
 /// One stage, which keeps so many bits of each winner and of each runner-up. `None` if it would take
 /// too much memory.
 fn stage(
-    prices: &Prices,
+    prices: Prices,
     mut field: Field,
     lead: u32,
     winner_bits: usize,
