@@ -21,7 +21,7 @@ use bulkhead_protocol::{
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
 
-const POSTED_TOTAL: &str = include_str!("../src/simulate/posted_total.bh");
+pub const POSTED_TOTAL: &str = include_str!("../src/simulate/posted_total.bh");
 const POSTED_GROUPS: &str = include_str!("../src/simulate/posted_groups.bh");
 const ROUNDS: u64 = 10;
 const SHIPPERS: u8 = 1;
@@ -271,7 +271,7 @@ fn a_new_version_ends_every_load_through_a_power_cut_and_beside_two_cheaters() {
     let succession = Succession {
         deployment: 0,
         follows,
-        kept_state: Vec::new(),
+        kept_state: vec!["total".into()],
         keeps_parameters: true,
         program,
         defaults: Default::default(),

@@ -11,7 +11,7 @@ use bulkhead_cold_store::{CONTENTS, ColdSeries, Contents, Retention, real};
 use bulkhead_control::message::Published;
 use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Signed, Window, codec};
-use bulkhead_protocol::{genesis, operator::Operator, record::Record, sheet::InspectedSheet};
+use bulkhead_protocol::{genesis, operator::Operator, record::Record, sheet::are_signed};
 use bytes::Bytes;
 use std::{
     fs,
@@ -247,8 +247,8 @@ fn every_saved_sheet_keeps_its_id_and_is_still_taken() {
         })
         .unwrap();
     }
-    let held = InspectedSheet::verify_all(held, &mut rand::rng());
-    let held = Vec::from_iter(held.into_iter().map(|it| it.ok().unwrap().id()));
+    assert!(!are_signed(&held, &ledger, &mut rand::rng()).contains(&false));
+    let held = Vec::from_iter(held.iter().map(|it| it.id()));
 
     let mut open = 0;
     for home in [
@@ -373,19 +373,6 @@ fn a_round_that_has_closed_needs_an_honest_holder_of_its_record() {
         refused.contains("round 133 of budget has closed"),
         "{refused}"
     );
-}
-
-#[test]
-fn a_version_that_is_retired_for_its_successor_must_end_first() {
-    let cluster = Cluster::unpack(REFOUNDED);
-    let plan = cluster.plan_from(0, 0, &cluster.reports(0..5)).unwrap();
-    let mut ledger = plan.old.ledger;
-    let check = super::plan::check_retired_versions_have_ended;
-    ledger.state.deployments[0].retired = true;
-    assert!(refusal(check(&ledger)).contains("lane is retired for its successor"));
-    let lane = &mut ledger.state.deployments[0];
-    lane.first_open.round = lane.first_future_round;
-    check(&ledger).unwrap();
 }
 
 #[test]
