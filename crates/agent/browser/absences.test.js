@@ -86,6 +86,10 @@ test("a listing that never comes does not keep the next round's board empty", as
 test("a bid beyond the quota is announced", async (context) => {
   const { see, home } = await carrier(context);
   await askAgent(home, "rounds/0/bids/offers/0/0", "PUT", OFFER);
-  await askAgent(home, "rounds/0/bids/offers/0/0?wait_ms=0", "PUT", { ...OFFER, linehaul: 400 });
+  // Beside a withdrawal, the agent leaves the refusal to the operators.
+  await askAgent(home, "rounds/0/bids/offers?wait_ms=0", "POST", [
+    { auction: 0, value: { ...OFFER, linehaul: 400 } },
+    { auction: 0, slot: 1, withdraw: true },
+  ]);
   await see("#failures", /is not saved.*quota of 1 sheets/);
 });

@@ -23,10 +23,11 @@ use bulkhead_host::{Host, Task};
 use bulkhead_primitives::{Instant, Window, codec};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply, Request},
-    sheet::{SHEET_BYTES_MAX, SheetId},
+    sheet::{Refusal, SHEET_BYTES_MAX, SheetId},
     timing,
 };
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rand::RngExt;
 use std::{
@@ -50,9 +51,22 @@ pub struct Ticket {
     /// with that one's values.
     pub is_repeat: bool,
     pub(crate) verdict: oneshot::Receiver<Verdict>,
+    pub(crate) objection: Option<oneshot::Receiver<Refusal>>,
 }
 
 impl Ticket {
+    /// Waits until operators say that they have no room for the sheet's bids or postings, and otherwise for ever. Its
+    /// verdict then comes only after the close, so a caller that must answer should not wait for that. It works once.
+    pub fn objection(&mut self) -> impl Future<Output = Refusal> + Send + use<> {
+        let objection = self.objection.take();
+        async move {
+            match OptionFuture::from(objection).await {
+                Some(Ok(refusal)) => refusal,
+                _ => std::future::pending().await,
+            }
+        }
+    }
+
     /// Waits until the sheet's fate is known.
     pub async fn verdict(self) -> Result<Verdict, Error> {
         self.verdict.await.map_err(|_| Error::Stopped)
@@ -220,6 +234,7 @@ pub(crate) struct Driver {
     to_self: mpsc::UnboundedSender<Command>,
     callers: BTreeMap<CallId, Caller>,
     waiters: BTreeMap<SheetId, Vec<oneshot::Sender<Verdict>>>,
+    awaited_objections: BTreeMap<SheetId, Vec<oneshot::Sender<Refusal>>>,
     jobs: BTreeMap<JobId, Task>,
     /// A copy of [`Bidding::reserved`], for those who cannot wait.
     reserved: Arc<Mutex<BTreeSet<Window>>>,
@@ -253,6 +268,7 @@ impl Driver {
             to_self: to_self.clone(),
             callers: BTreeMap::new(),
             waiters: BTreeMap::new(),
+            awaited_objections: BTreeMap::new(),
             jobs: BTreeMap::new(),
             reserved: reserved.clone(),
         };
@@ -431,6 +447,7 @@ impl Driver {
             Effect::Tell(operator, request) => rpc.send(operator, &[codec::encode(&request)]),
             Effect::Report(event) => self.report(event),
             Effect::Followed(id) => self.tell_if_settled(id),
+            Effect::Objected(id) => self.tell_if_objected(id),
             Effect::Return(id, result) => self.give_back(id, result),
         }
     }
@@ -462,7 +479,16 @@ impl Driver {
         }
     }
 
+    fn tell_if_objected(&mut self, id: SheetId) {
+        if let Some(refusal) = self.bidding.objection(&id) {
+            for waiter in self.awaited_objections.remove(&id).into_iter().flatten() {
+                waiter.send(refusal).ok();
+            }
+        }
+    }
+
     fn tell_waiters(&mut self, id: SheetId, fate: Fate) {
+        self.awaited_objections.remove(&id);
         let Some(waiters) = self.waiters.remove(&id) else {
             return;
         };
@@ -489,10 +515,13 @@ impl Driver {
         let mut tickets = Vec::new();
         for (sheet, orders) in orders_by_sheet {
             let (waiter, verdict) = oneshot::channel();
+            let (objector, objection) = oneshot::channel();
             match self.bidding.status(&sheet) {
                 Status::Settled(verdict) => drop(waiter.send(verdict)),
                 Status::Unsent | Status::Sent => {
-                    self.waiters.entry(sheet).or_default().push(waiter)
+                    self.waiters.entry(sheet).or_default().push(waiter);
+                    self.awaited_objections.entry(sheet).or_default().push(objector);
+                    self.tell_if_objected(sheet);
                 }
                 Status::Unknown => {}
             }
@@ -501,6 +530,7 @@ impl Driver {
                 orders,
                 is_repeat,
                 verdict,
+                objection: Some(objection),
             });
         }
         tickets

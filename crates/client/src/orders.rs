@@ -280,6 +280,7 @@ impl Client {
         Submission {
             window,
             rule: self.2.rule.clone(),
+            ceiling: self.ceiling(window.round),
             strict_quota: self.strict_quota(window.round),
             naming,
             mark: naming.map(|it| NameMark::new(it, &self.0.key)),

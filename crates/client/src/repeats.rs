@@ -112,6 +112,7 @@ impl Client {
                     orders,
                     is_repeat: true,
                     verdict,
+                    objection: None,
                 });
             }
         }

@@ -354,26 +354,35 @@ impl Bidder {
 
         let repeat = tickets.iter().any(|ticket| ticket.is_repeat);
         let began = self.host.now();
-        let follow = |ticket: Ticket| {
+        let follow = |mut ticket: Ticket| {
             let bids = ticket.orders.len();
+            let objection = ticket.objection();
             let fate = async { ticket.verdict().await.ok().map(|verdict| verdict.fate) };
-            (fate.boxed().shared(), bids)
+            (fate.boxed().shared(), objection, bids)
         };
         let fates: Vec<_> = tickets.into_iter().map(follow).collect();
         let readying = self.keep_prepared(window, fates.iter().map(|it| it.0.clone()).collect());
-        let await_fate = async |(fate, bids)| {
-            let fate: Option<Option<Fate>> = self.host.timeout(wait, fate).await;
-            (fate.flatten(), bids)
+        let await_fate = async |(fate, objection, bids)| {
+            let answer = async {
+                tokio::select! {
+                    biased;
+                    fate = fate => (fate, None),
+                    objection = objection => (None, Some(objection)),
+                }
+            };
+            let answer: Option<(Option<Fate>, Option<Refusal>)> = self.host.timeout(wait, answer).await;
+            (answer.unwrap_or_default(), bids)
         };
         let mut saved = 0;
         let mut worst = None;
         let mut is_all_late = true;
-        for (fate, bids) in join_all(fates.into_iter().map(await_fate)).await {
+        for ((fate, objection), bids) in join_all(fates.into_iter().map(await_fate)).await {
             if fate == Some(Fate::Saved) {
                 saved += bids;
             }
             is_all_late &= fate == Some(Fate::Refused(Refusal::Late));
-            worst = worst.max(Some(judge(fate)));
+            let (status, reason) = judge(fate);
+            worst = worst.max(Some((status, reason.or(objection.map(|it| it.to_string())))));
         }
         let (status, reason) = worst.unwrap_or(judge(None));
         // The next process on this folder must not judge anew what this one has told.

@@ -2,6 +2,7 @@
 
 use super::{
     context::{CallId, Context, Effect, Identity, Outcome, Rejection},
+    fates::Fates,
     outgoing::Outgoing,
     ranges::Ranges,
     recovery::{Awaited, Recovery},
@@ -64,6 +65,7 @@ pub(super) struct Parts<'a> {
     pub reservations: &'a mut Reservations,
     pub recovery: &'a mut Recovery,
     pub outgoing: &'a mut Outgoing,
+    pub fates: &'a Fates,
     /// The one call that may be signed in this step.
     pub signing: Option<CallId>,
 }
@@ -334,6 +336,7 @@ fn sign(
         register,
         ranges,
         outgoing,
+        fates,
         signing,
         ..
     } = parts;
@@ -349,7 +352,7 @@ fn sign(
     if *signing != Some(id) {
         return Step::Waits;
     }
-    match submission.sign_and_send(unread, register, ranges, outgoing, context) {
+    match submission.sign_and_send(unread, register, ranges, outgoing, fates, context) {
         Ok(outcome) => Step::Returns(Ok(outcome)),
         Err(Obstacle::Rejected(rejection)) => Step::Returns(Err(rejection)),
         Err(Obstacle::Undrawn(window, expense, orders)) => {

@@ -108,6 +108,8 @@ pub(crate) enum Effect {
     Report(Event),
     /// A sheet that has its fate already now stands in for this one.
     Followed(SheetId),
+    /// t + 1 operators will not receipt this sheet.
+    Objected(SheetId),
     Return(CallId, Result<Outcome, Rejection>),
 }
 

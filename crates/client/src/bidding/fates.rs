@@ -421,6 +421,7 @@ impl Fates {
         {
             pending.objected = Some(objection);
             context.append(window.round, JournalRecord::Objection(*id, objection));
+            context.effects.push(Effect::Objected(*id));
         }
         let lacks_room = |it| matches!(it, Refusal::OverWithdrawalQuota(_));
         if lacks_room(reason) && pending.sheet.sheet.header.only_withdraws() {
@@ -535,6 +536,14 @@ impl Fates {
     /// The fate that a pending sheet would have with a quorum's receipts, if that is known.
     pub fn prospect(&self, id: &SheetId) -> Option<Fate> {
         self.pending.get(&self.known.get(id)?.position)?.prospect
+    }
+
+    /// An objection to a pending sheet that the client can do nothing about. It merges a withdrawal, and signs under
+    /// the next key what a former one gets no receipts for.
+    pub fn lack_of_room(&self, id: &SheetId) -> Option<Refusal> {
+        let pending = self.pending.get(&self.known.get(id)?.position)?;
+        let withdraws = pending.sheet.sheet.header.only_withdraws();
+        (pending.objected).filter(|it| !withdraws && *it != Refusal::NoMoreReceipts)
     }
 
     pub fn has_pending(&self) -> bool {

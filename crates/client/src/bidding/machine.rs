@@ -179,6 +179,7 @@ impl Bidding {
             reservations: &mut self.reservations,
             recovery: &mut self.recovery,
             outgoing: &mut self.outgoing,
+            fates: &self.fates,
             signing,
         };
         self.calls.advance(&mut parts, context);
@@ -581,6 +582,11 @@ impl Bidding {
     /// That of the sheet's request, which a successor may carry.
     pub fn status(&self, id: &SheetId) -> Status {
         self.fates.status(&self.decider(*id))
+    }
+
+    /// Why operators have no room for the bids or postings of a sheet that is pending.
+    pub fn objection(&self, id: &SheetId) -> Option<Refusal> {
+        self.fates.lack_of_room(&self.decider(*id))
     }
 
     /// The sheet whose fate is that of this one's request.

@@ -11,7 +11,7 @@
 //! | `calls` | what a request needs before it can be signed |
 //! | `reservations`, `attempt`, `ranges`, `spending` | which versions and rows this process may use |
 //! | `recovery`, `register`, `names` | what the party has signed before |
-//! | `submission`, `signing` | the sheets |
+//! | `submission`, `signing`, `fitting` | the sheets, and whether operators can have room for them |
 //! | `outgoing` | when a sheet is journaled, and first sent |
 //! | `rivals`, `precedence` | whether another process of the party may outrank it |
 //! | `fates`, `resends`, `receipt_room` | what the operators' answers come to, and when to ask again |
@@ -21,6 +21,7 @@ mod attempt;
 mod calls;
 mod context;
 mod fates;
+mod fitting;
 mod machine;
 mod merging;
 mod names;

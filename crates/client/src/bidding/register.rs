@@ -1,6 +1,6 @@
 //! All that this party is known to have signed in the rounds that matter.
 
-use super::{names::Names, records::JournalRecord};
+use super::{fitting::Fitting, names::Names, records::JournalRecord};
 use crate::sheet::{Origin, SheetWithValues, Subject};
 use bulkhead_primitives::{AuctionId, Window};
 use bulkhead_protocol::{
@@ -46,6 +46,7 @@ pub(super) struct Signed {
     pub last_resorts: Vec<Arc<SheetWithValues>>,
     bids: BTreeMap<SlotId, Vec<InSheet>>,
     floors: Vec<Mention>,
+    fitting: Fitting,
     /// The highest version of each sheet that has a bid.
     of_bid_sheets: BTreeSet<u64>,
     loads: BTreeMap<Subject, Vec<SignedRow>>,
@@ -91,6 +92,7 @@ impl Register {
         if sheet.origin == Origin::TakenBack {
             signed.taken_back.push(sheet.clone());
         }
+        signed.fitting.remember(sheet);
         let header = &sheet.sheet.header;
         let rows = rows_of(header);
         let spent = signed.spent_like(header);
@@ -147,6 +149,10 @@ impl Register {
             let spent = signed.spent_like(&sheet.sheet.header);
             *spent = spent.saturating_sub(rows);
         }
+    }
+
+    pub fn fitting(&mut self, window: Window) -> &mut Fitting {
+        &mut self.windows.entry(window).or_default().fitting
     }
 
     pub fn note_disowned(&mut self, window: Window) {

@@ -2,7 +2,9 @@
 //! `docs/protocol/inputs.md`.
 
 use super::{
-    context::{CallId, Context, Outcome, Rejection},
+    context::{CallId, Context, Identity, Outcome, Rejection},
+    fates::Fates,
+    fitting::Bounds,
     names::{NameMark, NamedRequest, Names, Naming, OrdersBySheet},
     outgoing::Outgoing,
     ranges::Ranges,
@@ -16,7 +18,7 @@ use super::{
     },
     spending::Expense,
 };
-use crate::sheet::{Origin, Subject};
+use crate::sheet::{Origin, SheetWithValues, Subject};
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{limits::Quota, versions};
 use std::{collections::BTreeSet, sync::Arc};
@@ -28,7 +30,8 @@ pub(crate) struct Submission {
     pub window: Window,
     /// The version that its content was made for.
     pub rule: Arc<crate::rule_versions::Rule>,
-    /// That of the window's round.
+    /// Those of the window's round.
+    pub ceiling: Option<Quota>,
     pub strict_quota: Option<Quota>,
     pub naming: Option<Naming>,
     /// For the salt of its sheets.
@@ -145,10 +148,12 @@ impl Submission {
         register: &mut Register,
         ranges: &mut Ranges,
         outgoing: &mut Outgoing,
+        fates: &Fates,
         context: &mut Context,
     ) -> Result<Outcome, Obstacle> {
         let signing = self.sign(unread, register, ranges, context)?;
         let window = self.window;
+        self.check_room(&signing, register, fates, &context.me)?;
         if let Some(quota) = self.strict_quota {
             let nothing = Expense::nothing(quota, window, register, &context.me);
             let expense = expense_of(&signing, nothing)?;
@@ -177,6 +182,29 @@ impl Submission {
             orders_by_sheet: signing.orders_by_sheet,
             is_repeat: false,
         })
+    }
+
+    fn check_room(
+        &self,
+        signing: &Signing,
+        register: &mut Register,
+        fates: &Fates,
+        me: &Identity,
+    ) -> Result<(), Rejection> {
+        // A withdrawal goes whatever is beside it, and standing bids are cut by the operators' objections.
+        let withdraws = |it: &Arc<SheetWithValues>| it.sheet.header.only_withdraws();
+        let goes_anyway = self.kept_serials.is_some() || signing.fresh.iter().any(withdraws);
+        let Some(ceiling) = self.ceiling.filter(|_| !goes_anyway) else {
+            return Ok(());
+        };
+        let sharding = me.shards.sharding(&self.rule.program, self.window.round);
+        let bounds = Bounds {
+            ceiling,
+            clearing_shards: sharding.even_parts(),
+        };
+        let fitting = register.fitting(self.window);
+        let fits = fitting.check(&signing.fresh, bounds, fates, me);
+        fits.map_err(|(sheet, refusal)| signing.rejection(sheet, refusal))
     }
 
     fn sign(
@@ -223,10 +251,8 @@ impl Submission {
 /// Fails if the fresh sheets do not fit the quota.
 fn expense_of(signing: &Signing, mut expense: Expense) -> Result<Expense, Rejection> {
     for fresh in &signing.fresh {
-        if let Err(refusal) = expense.add(rows_of(&fresh.sheet.header)) {
-            let orders = signing.orders_by_sheet.get(&fresh.id).into_iter().flatten();
-            return Err(Rejection::of(orders.copied(), &refusal.to_string()));
-        }
+        let added = expense.add(rows_of(&fresh.sheet.header));
+        added.map_err(|refusal| signing.rejection(fresh.id, refusal))?;
     }
     Ok(expense)
 }

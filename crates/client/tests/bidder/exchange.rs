@@ -323,6 +323,17 @@ impl Exchange {
         self.client_flooded(party, Arc::new(flood)).await
     }
 
+    /// It is not told its quota, so it sends what the operators have no room for.
+    pub async fn client_without_ceiling(&self, party: Party) -> Client {
+        let hide = |_, mut reply| {
+            if let Reply::Auctions { ceiling, .. } = &mut reply {
+                *ceiling = None;
+            }
+            Some(reply)
+        };
+        self.client_hearing(party, Arc::new(hide)).await
+    }
+
     pub async fn client_flooded(&self, party: Party, lie: Flood) -> Client {
         self.client_on(&self.machine(party), party, lie).await
     }

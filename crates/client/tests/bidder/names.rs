@@ -164,7 +164,7 @@ fn a_repeat_gets_the_first_fate_when_the_round_is_over_and_no_operator_answers()
         ..Setup::default()
     };
     test_with(setup, async |exchange| {
-        let carrier = exchange.client(CARRIER).await;
+        let carrier = exchange.client_without_ceiling(CARRIER).await;
         send_named(&carrier, "in time", vec![offer(0, 400)]).await;
         let closing = async {
             exchange.world.sleep(A_WHILE).await;

@@ -8,7 +8,7 @@ use crate::{
     withheld::withholding,
 };
 use bulkhead_client::{Client, Error, Fate, Order, Post};
-use bulkhead_protocol::{bidder::Reply, limits::Quota, load::Ending};
+use bulkhead_protocol::{bidder::Reply, limits::Quota, load::Ending, sheet::Refusal};
 use bulkhead_simulator::LinkConditions;
 use serde_json::json;
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -83,6 +83,49 @@ fn a_party_that_has_used_all_its_bids_and_sheets_withdraws_each_bid_alone() {
         }
         let unsold = |auction| (auction, json!([{"winner": null}, null]));
         assert_eq!(exchange.results(&carrier).await, [0, 1, 2].map(unsold));
+    });
+}
+
+/// Finding 2128. A new folder knows of the sheets from the operators.
+#[test]
+fn what_cannot_fit_is_refused_at_once_and_takes_no_room() {
+    let quota = Quota {
+        bids: 4,
+        sheets: 3,
+        ..QUOTA
+    };
+    test_with(lane(quota), async |exchange| {
+        let refusal = async |client: &Client, count| {
+            let sent = client.submit(WINDOW, vec![offer(0, 400); count]).await;
+            sent.err().expect("it has been sent").to_string()
+        };
+        let carrier = exchange.client(CARRIER).await;
+        assert!(refusal(&carrier, 5).await.contains("quota of 4 bids"));
+        for _ in 0..3 {
+            assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+        }
+        assert!(refusal(&carrier, 1).await.contains("quota of 3 sheets"));
+        exchange.machine(CARRIER).wipe();
+        let carrier = exchange.client(CARRIER).await;
+        assert!(refusal(&carrier, 1).await.contains("quota of 3 sheets"));
+    });
+}
+
+#[test]
+fn an_objection_is_told_at_once_and_its_sheet_takes_no_room() {
+    let quota = Quota { bids: 2, ..QUOTA };
+    test_with(lane(quota), async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        let mut orders = vec![offer(0, 400); 3];
+        orders.push(withdrawal(1));
+        let mut tickets = carrier.submit(WINDOW, orders).await.unwrap();
+        tickets.retain(|it| it.orders.contains(&0));
+        let host = exchange.world.host();
+        let objection = host.timeout(Duration::from_secs(1), tickets[0].objection());
+        assert_eq!(objection.await, Some(Refusal::OverBidQuota(2)));
+        for _ in 0..2 {
+            assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+        }
     });
 }
 

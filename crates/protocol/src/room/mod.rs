@@ -1,4 +1,4 @@
-//! Whether a sheet fits: the rules of "Room" in `docs/protocol/inputs.md`.
+//! Whether a sheet fits: rules R3, RP4, Q9 and Q10 of `docs/protocol/inputs.md`.
 //!
 //! [`Room::fits`] is the one place that decides this, for operators and bidders alike. It goes by what the party may
 //! send, which is its [`Room`], and by what it has [`Used`].

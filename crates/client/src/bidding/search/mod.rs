@@ -330,6 +330,7 @@ fn post(first_call: Option<CallId>) -> Call {
         mark: None,
         window: WINDOW,
         rule: RULE.clone(),
+        ceiling: None,
         strict_quota: None,
         naming: None,
         first_call,

@@ -2,7 +2,7 @@
 
 use crate::{
     bidding::{
-        context::{Context, Identity},
+        context::{Context, Identity, Rejection},
         names::{NameMark, OrdersBySheet},
         precedence,
         register::{Register, SlotId},
@@ -16,7 +16,7 @@ use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{
     motion::Program,
     series::Series,
-    sheet::{Header, SHEET_BYTES_MAX, Sheet, SheetId},
+    sheet::{Header, Refusal, SHEET_BYTES_MAX, Sheet, SheetId},
     versions::{self, VersionRange},
 };
 use bytes::Bytes;
@@ -45,6 +45,14 @@ pub(in crate::bidding) struct Signing {
     /// Those that the register does not have yet.
     pub fresh: Vec<Arc<SheetWithValues>>,
     pub orders_by_sheet: OrdersBySheet,
+}
+
+impl Signing {
+    /// Of the orders that this sheet carries.
+    pub fn rejection(&self, sheet: SheetId, refusal: Refusal) -> Rejection {
+        let orders = self.orders_by_sheet.get(&sheet).into_iter().flatten();
+        Rejection::of(orders.copied(), &refusal.to_string())
+    }
 }
 
 /// Makes the sheets of one request.
