@@ -43,7 +43,15 @@ That takes a flood, or some thousand withdrawals of the party's own in that wind
 
 ## One function
 
-`protocol::room::Room::fits` has all of these rules, and no I/O. A worker calls it for a receipt, and with a wider `Room` for a peer's book.
+`protocol::room::Room::fits` has all of these rules, and no I/O. A worker calls it for a receipt, and with a wider `Room` for a peer's book. A client calls it before it sends.
+
+Finding 2128: a bid over its quota waited 20 s, and was then `pending` with no reason. An operator's refusal cannot be final before the close, since three sightings let a sheet count.
+So the client refuses what cannot fit the party's ceiling beside its key's other sheets. On real processes that took 3 to 6 ms. What it cannot foresee, such as an empty pool, is answered as soon as three operators object.
+
+Loans and leases stay beside that function, since they are each operator's own and depend on other parties. So do draws, which bound what is signed, and not what is taken.
+Dropping leases would take a promise from users (P153), and we did not measure them.
+
+`run --real-quotas` admits a workload's parties as `admin admit` does. At full speed and posted, the defaults took all 413,386 bids of Tidewater, and all 330,608 of a third of Region, whose parties borrow.
 
 ## A bid from before a disowning
 
@@ -60,3 +68,11 @@ The model `disowning` has the new rule, and shows that it is needed. Each later 
 
 Holding 16 loads for each posting had raised an auction's price in memory from 9 KB to 18 KB with one shard, and to 42 KB with twelve. Tidewater's shippers got 171 postings where they need 278, and a national round found the pool empty.
 A party now holds 4 for each posting that the capacity counts for it, which is 12 for one that borrows. Loads may take half of the margin in an auction's price, of which seven eighths was margin.
+
+## What is left
+
+- **[1471](bugs/1471-refused-below-a-strict-quota.md).** Besides the two steps above, we weighed asking all seven what they have sighted, and drawing the rest anew. A worker that has restarted has forgotten sightings that a cheater may hold.
+  Another process could also still sign rows that it drew earlier. Cutting an overdrawn party's oldest rows, in place of all, would trade a refusal for the loss of a saved bid. None was built.
+- **[1633](bugs/1633-a-quota-for-all-shards.md).** Draws need no new format: a ceiling of one quota beyond what is known to be spent keeps each shard within two. But with groups a bid's shard follows from the listing, which neither `Summary` nor a client's register has.
+- **[1452](bugs/1452-more-than-six-quotas.md).** Its test forges an honest operator's sightings, so its 14 quotas need a third cheater. With two, each restart of an honest worker can still add one quota.
+- **The price of the last resort.** At six books and two rounds, a key's 32 sheets would take 138 KB of memory, or 5.8 GB for a shard of Nation. The capacity pays for neither those nor a second quota.

@@ -3,7 +3,7 @@
 use crate::{
     history::{self, History},
     local::{self, Launcher, Layout, LocalCluster, Size},
-    play::{Happening, Hiring, Listener, Outcome, Play, Script, clients_max, play_workload},
+    play::{Admissions, Happening, Hiring, Listener, Outcome, Play, Script, clients_max, play_workload},
     progress::Progress,
     report::{RunReport, Usage},
 };
@@ -55,6 +55,8 @@ pub struct Run {
     pub follows_by: Option<Range<usize>>,
     /// See [`Play::posted`].
     pub posted: bool,
+    /// See [`Play::admissions`].
+    pub admissions: Option<Admissions>,
     /// How many other processes play the parties. See [`crate::staffing`].
     pub players: usize,
     /// Starts the players, and the nodes of a local cluster.
@@ -340,6 +342,7 @@ impl Run {
             chooses_versions: self.chooses_versions,
             follows_by: self.follows_by.clone(),
             posted: self.posted,
+admissions: self.admissions,
             clients_max: clients_max(open_file_limit(), scene.admin.committee().size()),
             players: self.hiring(director, scratch),
             timeout: self.timeout,

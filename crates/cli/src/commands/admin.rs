@@ -13,6 +13,8 @@ mod shards;
 mod side_by_side;
 mod successor;
 
+pub(crate) use limits::admit_with_defaults;
+
 use super::status::describe_circuits;
 use crate::{
     access::{self, Access},

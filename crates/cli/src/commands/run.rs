@@ -84,6 +84,11 @@ pub struct Options {
     // a round more. Turn it on to measure or test a rule that is `posted by` (journal 242).
     #[arg(long)]
     pub posted: bool,
+    /// Give the parties the quotas that `admin admit` would, within the capacity of --memory and --disk
+    // It gains the real cost of loans and draws, and shows what the defaults refuse. It is off because a
+    // workload that tests a rule may need more than they give. Turn it on to measure a cluster (journal 2540).
+    #[arg(long)]
+    pub real_quotas: bool,
     /// Use the running cluster that this cluster.toml describes
     #[arg(long, value_name = "FILE")]
     pub cluster: Option<PathBuf>,
@@ -228,6 +233,7 @@ impl Options {
             chooses_versions: self.habits.choose_versions,
             follows_by: self.habits.follows_by(rule.interface())?,
             posted: self.posted,
+admissions: self.real_quotas.then_some(super::admin::admit_with_defaults),
             players: staff.players,
             launcher,
             timeout: self.timeout,

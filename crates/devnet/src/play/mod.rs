@@ -25,12 +25,13 @@ use bulkhead_client::{Admin, Event, Published};
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{AuctionId, DeploymentId, Party, Time, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Party, PublicKey, Time, Window};
 use bulkhead_protocol::{
     admin::Request,
     circuits::Cost,
     genesis::Cluster,
-    motion::{Program, Schedule},
+    ledger::Deployment,
+    motion::{Change, Program, Schedule},
     sheet::SheetId,
 };
 use bulkhead_workload::{Listing, ResultRow, Row, Workload};
@@ -69,6 +70,8 @@ pub struct Play {
     /// Has the auctions posted by their parties, and not listed by the administrators. Each round
     /// of the script is then played one round later, under the numbers that the ledger gives.
     pub posted: bool,
+    /// Gives the parties their quotas, within the program's capacity. Without it, nothing limits them.
+    pub admissions: Option<Admissions>,
     /// How many clients may run at once. If there are more parties, some take turns.
     pub clients_max: usize,
     /// Other processes, which then play every party but the first. Only by the clock.
@@ -77,6 +80,9 @@ pub struct Play {
     pub timeout: Duration,
     pub listener: Listener,
 }
+
+/// The changes that admit these parties, in their order.
+pub type Admissions = fn(&Deployment, &[(Party, PublicKey)]) -> Result<Vec<Change>>;
 
 /// Is called on the clients' own tasks, so it must be quick.
 pub type Listener = Arc<dyn Fn(Happening) + Send + Sync>;

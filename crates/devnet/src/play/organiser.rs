@@ -1,6 +1,6 @@
 //! The administrators' part in a play.
 
-use super::{Company, Happening, Play, Script, first_window};
+use super::{Admissions, Company, Happening, Play, Script, first_window};
 use anyhow::{Context, Result};
 use bulkhead_client::Client;
 use bulkhead_deployment::{first_circuits, this_release};
@@ -9,13 +9,15 @@ use bulkhead_primitives::{DeploymentId, Party, SecretKey, Window};
 use bulkhead_protocol::{
     admin::{BIDDERS_IN_A_MOTION, Status, WorkerStatus},
     limits::{Capacity, Quota},
-    motion::{Bidder, Change, Schedule},
+    motion::{Bidder, Change, Program, Schedule},
 };
 use bulkhead_workload::Listing;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{sync::Arc, time::Duration};
 
 const ROUNDS_LISTED_AT_ONCE: usize = 8;
+/// No play takes so long to admit its parties.
+const FAR_AHEAD: Duration = Duration::from_secs(24 * 60 * 60);
 /// From setting the clock to the first window's opening, besides the time that a motion takes.
 const LEAD: Duration = Duration::from_millis(300);
 /// The same when other processes must hear of it.
@@ -39,7 +41,21 @@ impl Play {
     }
 
     pub(super) async fn deploy(&self, script: &dyn Script) -> Result<DeploymentId> {
-        let mut program = Box::new(self.program.clone());
+        let program = match self.admissions {
+            Some(_) => self.program.clone(),
+            None => self.program_without_limits(script),
+        };
+        self.admin
+            .change(Change::Deploy {
+                program: Box::new(program),
+                schedule: Schedule::BY_HAND,
+            })
+            .await?;
+        Ok(self.admin.deployment(&self.program.name).await)
+    }
+
+    fn program_without_limits(&self, script: &dyn Script) -> Program {
+        let mut program = self.program.clone();
         program.capacity = Capacity::UNLIMITED;
         // A budget guards against bidders that fill all their slots. These send the workload and
         // nothing more.
@@ -57,13 +73,7 @@ impl Play {
         {
             program.max_auction_bids = None;
         }
-        self.admin
-            .change(Change::Deploy {
-                program,
-                schedule: Schedule::BY_HAND,
-            })
-            .await?;
-        Ok(self.admin.deployment(&self.program.name).await)
+        program
     }
 
     pub(super) async fn admit(
@@ -71,6 +81,9 @@ impl Play {
         deployment: DeploymentId,
         keys: &[(Party, SecretKey)],
     ) -> Result<()> {
+        if let Some(admissions) = self.admissions {
+            return self.admit_by(admissions, deployment, keys).await;
+        }
         let bidder = |(party, key): &(Party, SecretKey)| Bidder {
             party: *party,
             key: key.public().clone(),
@@ -85,6 +98,33 @@ impl Play {
                 })
                 .await?;
         }
+        Ok(())
+    }
+
+    async fn admit_by(
+        &self,
+        admissions: Admissions,
+        deployment: DeploymentId,
+        keys: &[(Party, SecretKey)],
+    ) -> Result<()> {
+        let reschedule = |schedule| {
+            self.admin.change(Change::Reschedule {
+                deployment,
+                schedule,
+            })
+        };
+        // Quotas are cut to fit the period, and the clock must not start yet.
+        if let Some(period) = self.window {
+            let close = self.host.wall_clock() + FAR_AHEAD;
+            reschedule(Schedule { round: 0, close, period }).await?;
+        }
+        let ledger = bulkhead_audit::fetch_ledger(&self.admin).await?;
+        let deployed = ledger.deployment(deployment).context("the log lacks the deployment")?;
+        let keys = Vec::from_iter(keys.iter().map(|(party, key)| (*party, key.public().clone())));
+        for change in admissions(deployed, &keys)? {
+            self.admin.change(change).await?;
+        }
+        reschedule(Schedule::BY_HAND).await?;
         Ok(())
     }
 

@@ -352,6 +352,20 @@ pub(super) fn resized(
     })
 }
 
+/// The changes by which `admin admit` gives these parties their default quotas.
+pub(crate) fn admit_with_defaults(
+    deployment: &Deployment,
+    keys: &[(Party, PublicKey)],
+) -> Result<Vec<Change>> {
+    let (room, batches) = plan_batches(deployment, keys, QuotaOptions::default())?;
+    let admission = |bidders| Change::Admit {
+        deployment: deployment.id,
+        bidders,
+    };
+    let admissions = batches.into_iter().map(admission);
+    Ok(room.change(deployment).into_iter().chain(admissions).collect())
+}
+
 /// The room to make, and the motions that are still to be enacted. An administrator who comes
 /// after the others have enacted some must arrive at the rest of theirs.
 fn plan_batches(
