@@ -517,7 +517,10 @@ impl Driver {
                 Status::Settled(verdict) => drop(waiter.send(verdict)),
                 Status::Unsent | Status::Sent => {
                     self.waiters.entry(sheet).or_default().push(waiter);
-                    self.awaited_objections.entry(sheet).or_default().push(objector);
+                    self.awaited_objections
+                        .entry(sheet)
+                        .or_default()
+                        .push(objector);
                     self.tell_if_objected(sheet);
                 }
                 Status::Unknown => {}

@@ -3,7 +3,9 @@
 use crate::{
     history::{self, History},
     local::{self, Launcher, Layout, LocalCluster, Size},
-    play::{Admissions, Happening, Hiring, Listener, Outcome, Play, Script, clients_max, play_workload},
+    play::{
+        Admissions, Happening, Hiring, Listener, Outcome, Play, Script, clients_max, play_workload,
+    },
     progress::Progress,
     report::{RunReport, Usage},
 };
@@ -342,7 +344,7 @@ impl Run {
             chooses_versions: self.chooses_versions,
             follows_by: self.follows_by.clone(),
             posted: self.posted,
-admissions: self.admissions,
+            admissions: self.admissions,
             clients_max: clients_max(open_file_limit(), scene.admin.committee().size()),
             players: self.hiring(director, scratch),
             timeout: self.timeout,

@@ -370,7 +370,8 @@ impl Bidder {
                     objection = objection => (None, Some(objection)),
                 }
             };
-            let answer: Option<(Option<Fate>, Option<Refusal>)> = self.host.timeout(wait, answer).await;
+            let answer: Option<(Option<Fate>, Option<Refusal>)> =
+                self.host.timeout(wait, answer).await;
             (answer.unwrap_or_default(), bids)
         };
         let mut saved = 0;
@@ -382,7 +383,10 @@ impl Bidder {
             }
             is_all_late &= fate == Some(Fate::Refused(Refusal::Late));
             let (status, reason) = judge(fate);
-            worst = worst.max(Some((status, reason.or(objection.map(|it| it.to_string())))));
+            worst = worst.max(Some((
+                status,
+                reason.or(objection.map(|it| it.to_string())),
+            )));
         }
         let (status, reason) = worst.unwrap_or(judge(None));
         // The next process on this folder must not judge anew what this one has told.

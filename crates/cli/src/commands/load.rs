@@ -218,7 +218,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         chooses_versions: arguments.habits.choose_versions,
         follows_by,
         posted: arguments.posted,
-admissions: None,
+        admissions: None,
         timeout: arguments.timeout,
         listener: Arc::new(|happening| match happening {
             Happening::Step(what) => eprintln!("{what}"),

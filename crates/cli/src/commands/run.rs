@@ -233,7 +233,9 @@ impl Options {
             chooses_versions: self.habits.choose_versions,
             follows_by: self.habits.follows_by(rule.interface())?,
             posted: self.posted,
-admissions: self.real_quotas.then_some(super::admin::admit_with_defaults),
+            admissions: self
+                .real_quotas
+                .then_some(super::admin::admit_with_defaults),
             players: staff.players,
             launcher,
             timeout: self.timeout,

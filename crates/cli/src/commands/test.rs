@@ -131,7 +131,7 @@ fn run_on_cluster(
         chooses_versions: false,
         follows_by: None,
         posted: false,
-admissions: None,
+        admissions: None,
         players: 0,
         launcher: local::launcher(&std::env::current_exe()?),
         timeout: CLUSTER_TIMEOUT,

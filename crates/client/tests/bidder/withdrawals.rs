@@ -214,11 +214,17 @@ fn a_withdrawal_without_room_is_contested_by_a_higher_bid_that_was_there_before(
 fn any_number_of_withdrawals_is_saved_before_a_close_by_hand() {
     after_a_flood(async |exchange, carrier| {
         for auction in 0..40 {
-            carrier.submit(WINDOW, vec![withdrawal(auction)]).await.unwrap();
+            carrier
+                .submit(WINDOW, vec![withdrawal(auction)])
+                .await
+                .unwrap();
             exchange.world.sleep(Duration::from_secs(1)).await;
         }
         let wins = wins_of(exchange, &carrier).await;
-        assert!(wins.first() == Some(&40), "a withdrawal has missed a close by hand");
+        assert!(
+            wins.first() == Some(&40),
+            "a withdrawal has missed a close by hand"
+        );
     });
 }
 
@@ -232,6 +238,9 @@ fn any_number_of_empty_slots_is_withdrawn_with_no_room_left() {
         exchange.world.sleep(A_WHILE).await;
         exchange.admin.close(WINDOW).await;
         let fate = tickets.remove(0).verdict().await.unwrap().fate;
-        assert!(fate == Fate::Saved, "a withdrawal of empty slots is refused");
+        assert!(
+            fate == Fate::Saved,
+            "a withdrawal of empty slots is refused"
+        );
     });
 }

@@ -116,11 +116,21 @@ impl Play {
         // Quotas are cut to fit the period, and the clock must not start yet.
         if let Some(period) = self.window {
             let close = self.host.wall_clock() + FAR_AHEAD;
-            reschedule(Schedule { round: 0, close, period }).await?;
+            reschedule(Schedule {
+                round: 0,
+                close,
+                period,
+            })
+            .await?;
         }
         let ledger = bulkhead_audit::fetch_ledger(&self.admin).await?;
-        let deployed = ledger.deployment(deployment).context("the log lacks the deployment")?;
-        let keys = Vec::from_iter(keys.iter().map(|(party, key)| (*party, key.public().clone())));
+        let deployed = ledger
+            .deployment(deployment)
+            .context("the log lacks the deployment")?;
+        let keys = Vec::from_iter(
+            keys.iter()
+                .map(|(party, key)| (*party, key.public().clone())),
+        );
         for change in admissions(deployed, &keys)? {
             self.admin.change(change).await?;
         }

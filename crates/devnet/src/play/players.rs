@@ -301,7 +301,7 @@ impl Job {
             chooses_versions: job.chooses_versions,
             follows_by: job.follows_by.clone(),
             posted: job.posted,
-admissions: None,
+            admissions: None,
             clients_max: clients_max(open_file_limit(), job.cluster.operators.len()),
             players: None,
             timeout: job.timeout,

@@ -204,7 +204,7 @@ impl Site {
             clients_max: usize::MAX,
             players: None,
             posted: false,
-admissions: None,
+            admissions: None,
             timeout: Duration::from_secs(200),
             listener: Arc::new(move |happening| match happening {
                 Happening::Closes { window, at } if window == Window::first(0) => {

@@ -363,7 +363,11 @@ pub(crate) fn admit_with_defaults(
         bidders,
     };
     let admissions = batches.into_iter().map(admission);
-    Ok(room.change(deployment).into_iter().chain(admissions).collect())
+    Ok(room
+        .change(deployment)
+        .into_iter()
+        .chain(admissions)
+        .collect())
 }
 
 /// The room to make, and the motions that are still to be enacted. An administrator who comes
