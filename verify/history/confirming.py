@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Trades lasting loads under `freight_confirmed` while agents and nodes fail, and checks answers, awards and webhooks.
 
-A load's distance is its reference and fixes its reserve, so the public results show which load went to whom. Carriers
+A load's distance is its reference and fixes its reserve, so a shipper's results show which load went to whom. Carriers
 confirm, drop and change their minds right through each close. Every folder has a webhook, whose receiver often fails.
 Exits with 1 if a promise is broken, and then keeps its folder.
 """
