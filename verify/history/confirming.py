@@ -250,7 +250,7 @@ def wrong_winners(events: Events) -> Iterator[str]:
 
 
 def wrong_feeds(events: Events) -> Iterator[str]:
-    """P167: each folder tells just what the public results say, in order, and both sides have the same deal."""
+    """P167: each folder tells just what the shippers' results say, in order, and both sides have the same deal."""
     deals = defaultdict(set)
     for end in of_kind(events, "feed"):
         folder, party = end["folder"], party_of(end["folder"])
@@ -268,7 +268,10 @@ def wrong_feeds(events: Events) -> Iterator[str]:
         if sorted(map(place_of, end["awards"])) != sorted(place for place, kinds in told.items() if "award.made" in kinds):
             yield f"the awards of {folder} are not those of its events"
         for award in end["awards"]:
-            deals[place_of(award)].add(json.dumps([award["parameters"], award["outputs"]], sort_keys=True))
+            deal = {name: value for name, value in award["outputs"].items() if name != "dropped"}
+            if ("dropped" in award["outputs"]) != (party == award["parameters"]["shipper"]):
+                yield f"only its shipper is told who has dropped a load, but {folder} has {award}"
+            deals[place_of(award)].add(json.dumps([award["parameters"], deal], sort_keys=True))
             reference, price = award["parameters"]["distance"], float(award["outputs"]["price"])
             if award["reference"] not in (None, str(reference)) or not (1_000 <= price < 2_000 or price == reserve_of(reference)):
                 yield f"{folder} has a wrong award: {award}"

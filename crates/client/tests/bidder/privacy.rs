@@ -205,6 +205,8 @@ fn assert_alike(one: &[Vec<Option<u8>>], other: &[Vec<Option<u8>>]) {
         let first = one.iter().zip(other).position(differ);
         assert_eq!(first, None, "to {question:?}");
     }
+    // The record, the log, and the vouchers and pages of other auctions.
+    assert!(one[..3].iter().chain(&one[12..]).all(Vec::is_empty));
     // Its own result: by each kind of watch, as a page, and with a voucher.
     assert!(one[6..12].iter().all(|bytes| bytes.len() > 50));
 }
