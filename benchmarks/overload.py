@@ -143,10 +143,14 @@ def figures(history: Path, close: float, seconds: int) -> dict[str, object]:
             else:
                 times[event["event"]][event["sheet"]] = at
     waits = [at - times["sent"][sheet] for sheet, at in times["saved"].items()]
+    # A client that is itself behind sends its last sheets after the close.
+    leads = [-times["sent"][sheet] for sheet in times["refused"] if times["sent"][sheet] < 0]
     half = seconds // 2
     return {
         **{f"{name}/s": round(sum(-half <= at < 0 for at in times[name].values()) / half) for name in ("sent", "saved")},
         **{name: len(sheets) for name, sheets in times.items()},
+        "refused_though_sent_in_time": len(leads),
+        "longest_lead_of_those": round(max(leads, default=0), 2),
         "resent": repeats,
         "moves": sorted(moves),
         "receipt_p50": percentile(waits, 0.5),

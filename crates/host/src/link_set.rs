@@ -14,6 +14,7 @@ use std::{
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     task::{Context, Poll, Wake, Waker},
+    time::Duration,
 };
 
 /// Each link has an `Item`, which is whatever the owner knows about it.
@@ -143,6 +144,11 @@ impl<Item> Member<Item> {
         // Tokio would otherwise call every socket empty once the task has read a few.
         let mut frame = tokio::task::unconstrained(poll_fn(|it| self.receiver.poll_recv(it)));
         frame.poll_unpin(&mut Context::from_waker(&self.waker))
+    }
+
+    /// See [`Receiver::least_age`].
+    pub fn least_age(&self) -> Duration {
+        self.receiver.least_age()
     }
 
     /// See [`Receiver::can_wait`].

@@ -1,6 +1,6 @@
 //! Taking sheets from their bidders.
 //!
-//! A sheet is in time if the door *read* it before our close, however much later its turn comes. So after the
+//! A sheet is in time if it was *read* before our close, by the door or by the kernel, however much later its turn comes. So after the
 //! close we still take what the driver has waiting, and only then say our [last word](crate::last_words).
 //!
 //! To take a sheet is to count it against its party's quota, keep it, and sight its stamp. Its signature can wait
@@ -18,7 +18,7 @@ use std::mem;
 /// A sheet from its own party's link.
 pub struct Arrival {
     pub sheet: CheckedSheet,
-    /// By a clock that was read after the sheet's last byte. Otherwise a worker that has stood still would sight
+    /// No sooner than the sheet's last byte reached this machine. Otherwise a worker that has stood still would sight
     /// sheets that came after the close.
     pub read_at: Instant,
 }
@@ -83,7 +83,7 @@ impl Intake {
 
     /// Whether we have stopped giving receipts, and the driver may still have sheets that were in time.
     pub fn awaits_offers(&self) -> bool {
-        self.arrivals.offered_until < self.arrivals.stopped_at
+        self.outages.has_clock() && self.arrivals.offered_until < self.arrivals.stopped_at
     }
 
     /// To be called whenever we may have closed or been suspended.

@@ -78,6 +78,7 @@ pub fn pair(
             pipe: inward.clone(),
             back: outward.clone(),
             timer: None,
+            last_arrival: None,
         }),
         writer: Box::new(Outward {
             port: port.clone(),
@@ -97,9 +98,16 @@ struct Inward {
     pipe: Arc<Pipe>,
     back: Arc<Pipe>,
     timer: Option<Timer>,
+    /// Of the frame that was read last.
+    last_arrival: Option<Duration>,
 }
 
 impl Reader for Inward {
+    fn least_age(&self) -> Duration {
+        let now = self.port.wires.executor.elapsed();
+        now.saturating_sub(self.last_arrival.unwrap_or(now))
+    }
+
     fn acknowledged(&self) -> Option<Acknowledged> {
         let back = self.back.clone();
         Some(Box::new(move || {
@@ -141,6 +149,7 @@ impl Reader for Inward {
             _ => return Poll::Ready(Err(ErrorKind::ConnectionReset.into())),
         };
         flow.bytes -= frame.len();
+        self.last_arrival = arrival;
         self.pipe.writer.wake();
         if frame.len() > frame_bytes_max {
             tracing::warn!(

@@ -201,6 +201,10 @@ where
         self.reader.partial_bytes()
     }
 
+    fn least_age(&self) -> std::time::Duration {
+        self.reader.least_age()
+    }
+
     fn acknowledged(&self) -> Option<Acknowledged> {
         self.reader.acknowledged()
     }

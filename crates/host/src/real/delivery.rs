@@ -59,6 +59,20 @@ pub fn is_acknowledged(stream: &TcpStream) -> bool {
     linux::TcpInfo::of(stream).is_some_and(|info| info.unanswered() == 0)
 }
 
+/// No data has come for at least so long. Other systems do not say.
+#[cfg(not(target_os = "linux"))]
+pub fn silence(_: &TcpStream) -> Duration {
+    Duration::ZERO
+}
+
+#[cfg(target_os = "linux")]
+pub fn silence(stream: &TcpStream) -> Duration {
+    // The kernel counts in ticks of up to 10 ms, and a tick can be late.
+    const ERROR_MAX: Duration = Duration::from_millis(20);
+    let millis = linux::TcpInfo::of(stream).map_or(0, |info| info.since_data_came_ms);
+    Duration::from_millis(millis.into()).saturating_sub(ERROR_MAX)
+}
+
 /// A connection's counts since it began. They wrap around.
 #[derive(Clone, Copy, Default)]
 pub struct Segments {
@@ -100,7 +114,9 @@ mod linux {
         retransmission_timeout_us: u32,
         _sizes: [u32; 3],
         pub unacknowledged_segments: u32,
-        _statistics: [u32; 29],
+        _losses_and_sendings: [u32; 6],
+        pub since_data_came_ms: u32,
+        _statistics: [u32; 22],
         pub unsent_bytes: u32,
     }
 
@@ -188,6 +204,21 @@ mod tests {
         tune(&ours).expect("the options");
         adjust(SockRef::from(&ours));
         (Duplex(Sockets::new(1).open(ours, Class::Dialled)), theirs)
+    }
+
+    #[tokio::test]
+    async fn the_silence_counts_from_the_last_data_that_came_whether_or_not_it_was_read() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port");
+        let address = listener.local_addr().expect("an address");
+        let ours = std::net::TcpStream::connect(address).expect("a connection");
+        let (mut theirs, _) = listener.accept().await.expect("a caller");
+        for _ in 0..2 {
+            let before = std::time::Instant::now();
+            theirs.write_all(b"sheet").await.expect("room");
+            sleep(Duration::from_millis(300)).await;
+            let silence = super::silence(&ours);
+            assert!(Duration::ZERO < silence && silence < before.elapsed());
+        }
     }
 
     /// From now on the kernel drops every packet for this socket, as a partition would.

@@ -455,6 +455,14 @@ impl Socket {
         (self.stream.read().as_ref()).is_some_and(|it| delivery::is_acknowledged(it.fd.get_ref()))
     }
 
+    /// No data has come for at least so long.
+    pub fn silence(&self) -> Duration {
+        let stream = self.stream.read();
+        stream
+            .as_ref()
+            .map_or(Duration::ZERO, |it| delivery::silence(it.fd.get_ref()))
+    }
+
     /// `None` once it is closed, and where the kernel does not say.
     pub fn segments(&self) -> Option<delivery::Segments> {
         delivery::Segments::of(self.stream.read().as_ref()?.fd.get_ref())

@@ -24,6 +24,7 @@ use std::{
     io::{self, IoSlice, Write},
     sync::{Arc, Weak},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 use tokio::{
     io::ReadBuf,
@@ -178,6 +179,14 @@ impl Reader for Inward {
 
     fn can_wait(&self) -> bool {
         self.partial_bytes() == 0 && !self.upgrade.is_established()
+    }
+
+    fn least_age(&self) -> Duration {
+        // The frame may not have come over TCP.
+        if self.upgrade.is_established() {
+            return Duration::ZERO;
+        }
+        self.socket.silence()
     }
 
     fn acknowledged(&self) -> Option<Acknowledged> {

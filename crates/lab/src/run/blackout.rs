@@ -192,6 +192,10 @@ impl Reader for Inward {
         }))
     }
 
+    fn least_age(&self) -> Duration {
+        self.reader.least_age()
+    }
+
     fn partial_bytes(&self) -> usize {
         self.reader.partial_bytes()
     }

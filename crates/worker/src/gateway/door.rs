@@ -13,11 +13,11 @@
 //! There is no beat while a driver asks for none, as in the last second, or while only one party sends
 //! sheets, who may be waiting for each receipt. The door then wakes at the first packet.
 //!
-//! The door notes when it has read each sheet, and that decides whether the sheet is in time. So near a close all
-//! that can wait gives way while the door [is behind](Door::is_behind).
+//! A sheet is in time if the door has read it before the close. So near a close all that can wait gives way while
+//! the door [is behind](Door::is_behind). After the close it [sweeps](Door::sweep) its links once more, for what
+//! the kernel shows to have come in time.
 
 use super::{Account, Gateway, Room, bidder};
-use crate::worker::Worker;
 use bulkhead_host::{LinkSet, Member, Receiver, Sender};
 use bulkhead_primitives::{DeploymentId, Instant, Party, Shard};
 use bulkhead_protocol::sheet::Sheet;
@@ -47,7 +47,7 @@ const BEHIND_TIME: Duration = Duration::from_millis(200);
 pub struct Submission {
     pub account: Arc<Account>,
     pub sheets: Vec<Sheet>,
-    /// No sooner than their last byte.
+    /// No sooner than their last byte reached this machine.
     pub read_at: Instant,
     pub room: Room,
 }
@@ -58,8 +58,8 @@ pub struct Door {
     tray: Mutex<Tray>,
     /// Has the loop think again about when to read.
     bell: Notify,
-    /// Held while a batch is on its way from the tray to the drivers.
-    handing_over: Mutex<()>,
+    /// Has it read at once, even if it has just done so.
+    sweep_bell: Notify,
 }
 
 /// What waits for the next batch.
@@ -111,8 +111,7 @@ impl Door {
     }
 
     /// Adds sheets to the next batch.
-    pub(super) fn put(&self, shard: Shard, submission: Submission) {
-        let now = submission.read_at;
+    pub(super) fn put(&self, shard: Shard, submission: Submission, now: Instant) {
         let mut tray = self.tray.lock();
         let sender = (submission.account.deployment, submission.account.party);
         if let Some((previous, sent)) = tray.latest_sender.replace((sender, now))
@@ -142,14 +141,12 @@ impl Door {
         now < self.tray.lock().behind_until
     }
 
-    /// Ends once the drivers have what was waiting in the sockets for the beat.
-    pub async fn sweep(&self, now: Instant) {
-        if self.tray.lock().interval(now).is_none() {
-            return;
-        }
+    /// Ends once the drivers have all that had been let in, and what was waiting in the door's sockets.
+    pub async fn sweep(&self) {
         let (done, swept) = oneshot::channel();
         self.tray.lock().sweeps.push(done);
         self.bell.notify_one();
+        self.sweep_bell.notify_one();
         swept.await.ok();
     }
 
@@ -243,13 +240,18 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
         for (receiver, loan) in lent {
             links.insert(receiver, loan);
         }
-        read_links(&gateway, &mut links, &mut slice_bytes).await;
-        let has_sheets = worker.hand_over_sheets();
+        let quick = bidder::QuickService::new(&gateway, !sweeps.is_empty());
+        read_links(&gateway, &mut links, quick, &mut slice_bytes).await;
+        let has_sheets = hand_over(&gateway);
         for done in sweeps {
             done.send(()).ok();
         }
         if has_sheets && worker.door.tray.lock().interval(began).is_none() {
-            worker.host.sleep_until(began + GATHERING).await;
+            tokio::select! {
+                biased;
+                () = worker.host.sleep_until(began + GATHERING) => {}
+                () = worker.door.sweep_bell.notified() => {}
+            }
         }
     }
 }
@@ -284,9 +286,14 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
     }
 }
 
-async fn read_links(gateway: &Arc<Gateway>, links: &mut LinkSet<Loan>, slice_bytes: &mut usize) {
-    let mut quick = bidder::QuickService::new(gateway);
-    let Worker { door, host, .. } = &*gateway.worker;
+async fn read_links(
+    gateway: &Arc<Gateway>,
+    links: &mut LinkSet<Loan>,
+    mut quick: bidder::QuickService<'_>,
+    slice_bytes: &mut usize,
+) {
+    let door = &gateway.worker.door;
+    let host = &gateway.worker.host;
     let began = host.now();
     let ready = links.take_ready();
     if !ready.is_empty() {
@@ -327,7 +334,15 @@ fn read_link(
         let Loan {
             account, sender, ..
         } = &link.item;
-        if *bytes > LINK_BYTES_A_BEAT || !quick.serve(account, sender, &frame, &mut has_submitted) {
+        if *bytes > LINK_BYTES_A_BEAT
+            || !quick.serve(
+                account,
+                sender,
+                &frame,
+                || link.least_age(),
+                &mut has_submitted,
+            )
+        {
             return Poll::Ready(Some(frame));
         }
     }
@@ -338,24 +353,22 @@ fn read_link(
     Poll::Pending
 }
 
-impl Worker {
-    /// Once this returns, every sheet that had been let in is in its driver's queue. Says whether there were any.
-    pub fn hand_over_sheets(&self) -> bool {
-        let _alone = self.door.handing_over.lock();
-        let batches = {
-            let mut tray = self.door.tray.lock();
-            tray.sheets = 0;
-            tray.weight_bytes = 0;
-            tray.is_wanted_empty = false;
-            mem::take(&mut tray.submissions)
-        };
-        let has_sheets = !batches.is_empty();
-        for (shard, batch) in batches {
-            match self.server(shard.window.deployment, shard.index) {
-                Some(server) => server.submit(shard.window, batch),
-                None => self.put_off(batch),
-            }
+/// Says whether there were any sheets.
+fn hand_over(gateway: &Gateway) -> bool {
+    let worker = &gateway.worker;
+    let batches = {
+        let mut tray = worker.door.tray.lock();
+        tray.sheets = 0;
+        tray.weight_bytes = 0;
+        tray.is_wanted_empty = false;
+        mem::take(&mut tray.submissions)
+    };
+    let has_sheets = !batches.is_empty();
+    for (shard, batch) in batches {
+        match worker.server(shard.window.deployment, shard.index) {
+            Some(server) => server.submit(shard.window, batch),
+            None => worker.put_off(batch),
         }
-        has_sheets
     }
+    has_sheets
 }

@@ -248,7 +248,10 @@ fn serve(gateway: &Gateway, account: &Arc<Account>, request: Request) {
         request,
     ) {
         (Some(_), Request::Submit(sheets)) => match account.try_room(weight_bytes(&sheets)) {
-            Some(room) => gateway.worker.let_in(account, shard, sheets, room),
+            Some(room) => {
+                let now = gateway.worker.host.now();
+                gateway.worker.let_in(account, shard, sheets, now, room);
+            }
             None => gateway.worker.refuse(account, &sheets, Refusal::NotReady),
         },
         (None, Request::Submit(sheets)) => {

@@ -240,7 +240,6 @@ impl WindowTask {
             never = self.follow_clock() => match never {},
         }
         self.backlog_is_short().await;
-        server.worker.door.sweep(server.worker.host.now()).await;
         self.mailbox.intake_driver.send(IntakeEvent::Close).ok();
     }
 

@@ -268,6 +268,33 @@ fn no_sheet_is_left_in_a_socket_at_the_close() {
     });
 }
 
+/// The first sheet of each carrier reaches its sockets 100 ms before the close, and the second just after it.
+#[test]
+fn nor_by_workers_that_stand_still_over_the_close_which_take_no_later_one() {
+    long_round().run(38, async |site| {
+        let mut crowd = crowd(site, CROWD, 7).await;
+        site.at(0, -1_100).await;
+        trickle(site, &mut crowd, 1).await;
+        site.at(0, -150).await;
+        (0..7).for_each(|operator| site.worker(operator, 0).pause());
+        for (version, millis) in [(2, -100), (3, 1)] {
+            site.at(0, millis).await;
+            for caller in crowd.iter().flatten() {
+                caller.send(&Request::Submit(vec![caller.sheet(0, version)]));
+            }
+        }
+        site.at(0, 150).await;
+        (0..7).for_each(|operator| site.worker(operator, 0).resume());
+        site.at(0, 2_000).await;
+        for callers in &crowd {
+            let mut caller = Caller::of(site, 0, callers[0].party).await;
+            let timely = caller.submit(caller.sheet(0, 2)).await;
+            assert_eq!(timely, Ok(Basis::AgreedSet));
+            assert_eq!(caller.submit(caller.sheet(0, 3)).await, Err(Refusal::Late));
+        }
+    });
+}
+
 #[test]
 fn nor_at_an_early_close() {
     long_round().run(38, async |site| {

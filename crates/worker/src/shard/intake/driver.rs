@@ -23,7 +23,7 @@ use crate::{
     worker::Worker,
 };
 use bulkhead_host::{
-    DiskError, FairQueue, Host, Journal, Rng, Share, Spool, Spooled, backend::Sleep,
+    DiskError, FairQueue, Host, Journal, Rng, Share, Spool, Spooled, Task, backend::Sleep,
 };
 use bulkhead_intake::{
     Arrival, Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, IntakeMessage, Lane,
@@ -202,8 +202,10 @@ impl Tick {
 /// Taking what was read before the close, for which our last word waits.
 enum Drain {
     Idle,
-    /// An [`IntakeEvent::HandedOver`] is on its way.
-    Begun,
+    /// The task sends [`IntakeEvent::HandedOver`] once the door has swept its links.
+    Begun {
+        _sweeping: Task,
+    },
     /// The backlog has all that was read before that moment. Later sheets wait here.
     Until(Instant, Vec<Submission>),
 }
@@ -411,10 +413,13 @@ impl IntakeDriver {
             self.drain = Drain::Idle;
         }
         if matches!(self.drain, Drain::Idle) && self.intake.awaits_offers() {
-            self.drain = Drain::Begun;
             let marker = IntakeEvent::HandedOver(worker.host.now());
-            worker.hand_over_sheets();
-            self.live.mailbox.intake_driver.send(marker).ok();
+            let live = self.live.clone();
+            let _sweeping = worker.host.spawn(async move {
+                live.server.worker.door.sweep().await;
+                live.mailbox.intake_driver.send(marker).ok();
+            });
+            self.drain = Drain::Begun { _sweeping };
         }
     }
 
