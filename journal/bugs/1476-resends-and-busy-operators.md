@@ -8,3 +8,5 @@ A named repeat for a forgotten round still reads its journal twice, which costs 
 **Test.** `a_new_link_brings_busy_operators_no_more_sheets_than_they_allow`, in `client`. None has a moved close, or counts the readings.
 
 A test of the readings needs a disk that counts them. It is possible, and has not been written.
+
+**Since then** `Busy` is gone, with that test: [no bidder holds a sheet back](../2202-commit-first-and-check-afterwards.md). Only the second reading is still open.

@@ -404,7 +404,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1443](1443-blame-and-a-rotation.md) | Blame outlasts a rotation, and evidence does not (finding 1443, no mend exists) |
 | [1444](1444-starved-workers-collapsed.md) | Workers that were short of cores collapsed (finding 1444) |
 | [1445](1445-a-short-stall-held-brokers-sheets.md) | A short stall kept brokers' sheets back until the close (part of finding 1445) |
-| [1445](1445-quotas-have-no-rate.md) | A dense rush has timely bids refused (finding 1445, open) |
+| [1445](1445-quotas-have-no-rate.md) | A dense rush had timely bids refused (finding 1445) |
 | [1446](1446-which-power-cuts-must-wait.md) | Which power cuts must wait for a person (open) |
 | [1447](1447-an-outvoted-operator.md) | Five operators can overfill the other two (finding 1447, open) |
 | [1448](1448-a-trials-disk.md) | A trial cluster can fill its disk (finding 1448, open) |
@@ -425,12 +425,12 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1465](1465-open-rounds-on-a-slower-network.md) | The open rounds kept their slots on a slower network (finding 1465) |
 | [1466](1466-a-registrars-budget-takes-time.md) | A shorter period or higher quotas ignored a registrar's budget (finding 1466) |
 | [1467](1467-an-auctions-time.md) | An auction's budget for time, and a cost that a bidder chooses (finding 1467, open in part) |
-| [1468](1468-many-cheating-bidders.md) | Many cheating bidders can slow a worker (finding 1468, open) |
+| [1468](1468-many-cheating-bidders.md) | Many cheating bidders can slow a worker (finding 1468) |
 | [1469](1469-outages-that-move-no-close.md) | Some outages move no close (finding 1469, partly open) |
 | [1470](1470-two-fast-clocks.md) | Two fast clocks let cheaters put a close off (finding 1470, open) |
 | [1471](1471-refused-below-a-strict-quota.md) | A party is refused below its strict quota (finding 1471, open) |
 | [1472](1472-withdrawals-and-the-quota.md) | A quota could keep a party from taking something back |
-| [1473](1473-an-early-close-and-the-last-sheets.md) | An early close may refuse the last sheets (finding 1473, open) |
+| [1473](1473-an-early-close-and-the-last-sheets.md) | An early close refused the last sheets (finding 1473) |
 | [1476](1476-resends-and-busy-operators.md) | Resends after a moved close may ignore `Busy` (finding 1476, partly open) |
 | [1477](1477-cheaters-slow-the-log.md) | Cheaters can slow the log and the fetching of books (finding 1477, open) |
 | [1479](1479-an-idle-bidder-and-a-power-cut.md) | An idle bidder is slow to notice a power cut (finding 1479) |

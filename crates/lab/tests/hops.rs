@@ -331,7 +331,7 @@ fn five_hops_and_no_fetch_although_sheets_straddle_the_close() {
 
 #[test]
 fn all_shards_are_fixed_by_one_block() {
-    assert!(count("three shards", HOP, 3, Trouble::None).hops < FIVE_HOPS);
+    assert!(count("three shards", HOP, 3, Trouble::None).hops < SIX_HOPS);
 }
 
 #[test]

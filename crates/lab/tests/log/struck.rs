@@ -166,12 +166,12 @@ fn a_struck_sheet_counts_in_no_rescue() {
 }
 
 /// How many of the shipper's loads round 1 lists, and how many have ended there without a run.
-fn fates(staged: &Staged) -> (usize, usize) {
+fn fates(staged: &Staged, shipper: Party) -> (usize, usize) {
     let ledger = staged.audits[0].0.ledger().unwrap();
     let loads = ledger.deployments()[0].loads_of(1).unwrap();
     assert!(!loads.runs.is_empty());
-    let listed = loads.runs.iter().filter(|run| run.poster == SHIPPER);
-    let ended = loads.ended().filter(|end| end.load.poster == SHIPPER);
+    let listed = loads.runs.iter().filter(|run| run.poster == shipper);
+    let ended = loads.ended().filter(|end| end.load.poster == shipper);
     (listed.count(), ended.count())
 }
 
@@ -179,7 +179,7 @@ fn fates(staged: &Staged) -> (usize, usize) {
 fn a_struck_posting_is_not_listed() {
     let staged = strike(market(2), SHIPPER);
     assert!(struck_sheets(&staged).any(|sheet| !sheet.header.loads.is_empty()));
-    assert_eq!(fates(&staged), (0, 0));
+    assert_eq!(fates(&staged, SHIPPER), (0, 0));
 }
 
 /// Passes no vote on postings until the flag is set.
@@ -198,6 +198,19 @@ impl Meddler for HoldVotes {
     }
 }
 
+/// One whose last row of round 0 posts a load. The rows are drawn at random, and some only cancel.
+fn a_poster(cluster: &Cluster) -> Party {
+    let facts = cluster.history.facts();
+    let headers = facts.sheets.values().map(|it| &it.sheet.header);
+    let of_round = headers.filter(|it| it.shard.window.round == 0);
+    let mut rows =
+        Vec::from_iter(of_round.flat_map(|it| it.loads.iter().map(|row| (it.party, row))));
+    rows.sort_by_key(|(party, row)| (*party, std::cmp::Reverse(row.version)));
+    rows.dedup_by_key(|(party, _)| *party);
+    let posting = rows.iter().find(|(_, row)| row.offer.is_some());
+    posting.expect("no shipper has drawn a load").0
+}
+
 #[test]
 fn a_saved_posting_is_listed_although_its_poster_is_revoked_before_the_listing() {
     // Before the close of the round that it was sent in, and after it.
@@ -208,15 +221,18 @@ fn a_saved_posting_is_listed_although_its_poster_is_revoked_before_the_listing()
         scenario
             .meddlers
             .push(Box::new(move || Box::new(HoldVotes(shared.clone()))));
+        let mut poster = SHIPPER;
         let script = async |cluster: &Cluster| {
             let posted_at = first_close(cluster).await - Duration::from_secs(30);
             let revoked_at = posted_at + Duration::from_secs(seconds_after_posting);
             let host = cluster.world.host();
             host.sleep_until_wall_clock(revoked_at).await;
-            revoke(cluster, SHIPPER).await;
+            poster = a_poster(cluster);
+            revoke(cluster, poster).await;
             may_list.store(true, Ordering::Relaxed);
         };
-        let (listed, _) = fates(&stage(0, scenario, script).unwrap());
+        let staged = stage(0, scenario, script).unwrap();
+        let (listed, _) = fates(&staged, poster);
         assert!(listed > 0);
     }
 }
