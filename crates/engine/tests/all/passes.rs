@@ -140,6 +140,8 @@ fn passes_on_the_same_keys_share_their_comparisons() {
             rehearsal.unwrap().joints.remove(0)
         });
         assert!(shared.exchanges <= EXCHANGES_MAX[seed as usize], "{source}");
+        // The prices of the two are estimates, and may be off by a layer in each pass.
+        assert!(shared.exchanges <= apart.exchanges + 3, "{source}");
         later += u64::from(shared.exchanges > apart.exchanges);
         // Without rankings, all but a few of these pairs would build the same gates.
         ranked += u64::from(shared.ands != apart.ands);
@@ -152,7 +154,6 @@ fn passes_on_the_same_keys_share_their_comparisons() {
     assert!(ranked >= 25, "{ranked}");
     // Short lists and the later places of an array take as long either way.
     assert!(sooner >= 17, "{sooner}");
-    // The prices of the two are estimates, and may be off by a layer in each pass.
     assert!(later <= 2, "{later}");
 }
 
