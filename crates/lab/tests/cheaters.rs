@@ -1,7 +1,7 @@
 //! Each way of cheating, by two operators at once, in a cluster where nothing else goes wrong.
 //!
 //! A staged simulation checks that every result arrives and is right, that no honest party is
-//! named, and that the public record passes the audit. Each test adds that the cheaters really
+//! named, and that the record passes the audit. Each test adds that the cheaters really
 //! acted, and who is named for it.
 
 use bulkhead_devnet::local::Node;

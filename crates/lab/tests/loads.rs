@@ -2,7 +2,7 @@
 //!
 //! Every staged run checks that each load in an agreed set is listed exactly once as it was
 //! posted, that its poster is told its end, that the results are the central program's, and that the
-//! public record passes the audit.
+//! record passes the audit.
 
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
@@ -148,8 +148,8 @@ fn trade_with_no_administrator(seed: u64) -> bool {
             _ => None,
         })
         .collect();
-    // They deploy, admit, list round 0 and set the schedule.
-    assert_eq!(motions.len(), 4);
+    // They deploy, admit, list round 0, name an auditor and set the schedule.
+    assert_eq!(motions.len(), 5);
     withdrawn > 0
 }
 

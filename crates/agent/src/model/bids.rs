@@ -127,7 +127,7 @@ pub enum BidStatus {
     Pending,
     /// It counts unless another process of this party has bid in the same slot. Send it again to be sure.
     Contested,
-    /// Its window is over and the operators have not said, so only the public record can tell.
+    /// Its window is over and the operators have not said, so only an auditor can tell.
     Unknown,
     /// It will never count.
     Refused,
@@ -358,7 +358,7 @@ impl Sent {
         let reason = self
             .reason
             .as_deref()
-            .unwrap_or("only the public record can tell whether the rest counted");
+            .unwrap_or("only an auditor can tell whether the rest counted");
         let sent = match (self.postings, self.bids) {
             (Some(postings), _) => format!("{postings} loads"),
             (None, Some(bids)) => format!("{bids} bids"),

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 #[derive(Serialize, ToSchema)]
 pub struct Sheet {
-    /// Its hash, by which the public record knows it.
+    /// Its hash, by which the record knows it.
     #[schema(value_type = String)]
     sheet: Value,
     status: BidStatus,

@@ -6,7 +6,7 @@ use bulkhead_audit::{Findings, PublicRecord, ThinlyHeld, Unvouched};
 use bulkhead_protocol::genesis::Cluster;
 use std::{io::Write, path::PathBuf};
 
-/// Check a public record: certificates, order, agreed sets and evidence
+/// Check a record: certificates, order, agreed sets and evidence
 ///
 /// With DIR it works offline, and every byte of DIR/record/ must follow from the operators'
 /// signatures. With --live it fetches the record from the running cluster.

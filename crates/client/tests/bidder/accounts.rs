@@ -12,7 +12,7 @@ use bulkhead_protocol::{
     account::{AccountRecord, Appointment, Mandate, Profile, RoleBudget},
     limits::Quota,
     motion::Motion,
-    registry::Lookup,
+    registry::{DirectoryPage, Lookup},
 };
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -21,6 +21,8 @@ const ACME: Party = Party {
     number: 100,
     role: 0,
 };
+
+const EMAIL: &str = "desk@acme.example";
 
 fn key_of(name: &str) -> SecretKey {
     SecretKey::from_seed(&bulkhead_primitives::Digest::of("a key", name).0)
@@ -76,6 +78,7 @@ async fn open_account_as(
     let content = Amendment {
         profile: Some(Profile {
             company: "Acme".into(),
+            email: EMAIL.into(),
             ..Profile::default()
         }),
         new_roles: vec![name.into()],
@@ -207,7 +210,7 @@ fn two_operators_cannot_falsify_a_profile_or_say_that_a_key_is_replaced() {
         open_account(&exchange).await;
         let lie = |operator: OperatorId, reply| match reply {
             Reply::Directory(mut answer) if operator.0 < 2 => {
-                let mut page = bulkhead_protocol::registry::DirectoryPage::default();
+                let mut page = DirectoryPage::default();
                 page.profiles.push((ACME, Profile::default()));
                 answer.digest = page.digest();
                 answer.page = answer.page.and(Some(page));
@@ -300,4 +303,70 @@ fn a_shipper_makes_the_same_lookups_whoever_has_won_in_secret() {
         lookups.lock().clone()
     };
     assert_eq!(lookups_if(1, &["Acme"]), lookups_if(9, &[]));
+}
+
+#[test]
+fn contacts_go_only_between_the_two_sides_of_an_award() {
+    let setup = Setup {
+        source: privacy::TWO_SIDES,
+        ..Setup::default()
+    };
+    test_with_four_shards_too(setup, async |exchange| {
+        let (_, record) = open_account(&exchange).await;
+        let (acme, _) = start(&exchange, "phone", &record).await.unwrap();
+        let rival = exchange.client(CARRIER).await;
+        let shipper = exchange.client(SHIPPER).await;
+        for (client, auction, price) in
+            [(&acme, 0, 9), (&rival, 0, 5), (&acme, 1, 5), (&rival, 1, 9)]
+        {
+            assert_eq!(
+                send(client, privacy::price(auction, price)).await,
+                Fate::Saved
+            );
+        }
+        exchange.admin.close(WINDOW).await;
+        let published = shipper.results(WINDOW, &Focus::OWN).await.unwrap();
+        let profiles = shipper.counterparties(&published).await.unwrap();
+        assert_eq!(profiles[&1][&ACME], record.profile);
+
+        let emails =
+            |page: DirectoryPage| Vec::from_iter(page.profiles.into_iter().map(|it| it.1.email));
+        let registrar = registry(&exchange, key_of("registrar"));
+        let device = registry(&exchange, key_of("phone"));
+        for lookup in [Lookup::Parties(vec![ACME]), Lookup::ChangedAfter(0)] {
+            assert_eq!(emails(rival.directory(lookup.clone()).await), [""]);
+            assert_eq!(emails(shipper.directory(lookup.clone()).await), [""]);
+            assert_eq!(emails(device.directory(0, lookup.clone()).await), [""]);
+            assert_eq!(emails(acme.directory(lookup.clone()).await), [EMAIL]);
+            assert_eq!(emails(registrar.directory(0, lookup).await), [EMAIL]);
+        }
+        for shard in rival.sharding(0).await.shards_of(WINDOW) {
+            let asking = |auctions: &[u32]| Lookup::Counterparties(shard, auctions.into());
+            assert_eq!(emails(rival.directory(asking(&[0, 1, 2])).await), [""; 0]);
+            assert_eq!(emails(shipper.directory(asking(&[0, 2])).await), [""; 0]);
+        }
+    });
+}
+
+#[test]
+fn a_winner_that_the_operators_know_makes_nobody_read_the_whole_directory() {
+    let setup = Setup {
+        source: privacy::TWO_SIDES,
+        ..Setup::default()
+    };
+    test_with(setup, |exchange| async move {
+        let (_, record) = open_account(&exchange).await;
+        let (acme, _) = start(&exchange, "phone", &record).await.unwrap();
+        assert_eq!(send(&acme, privacy::price(0, 5)).await, Fate::Saved);
+        let listen = |_, reply| {
+            let whole = Lookup::ChangedAfter(0).name();
+            assert!(!matches!(&reply, Reply::Directory(it) if it.lookup == whole));
+            Some(reply)
+        };
+        let shipper = exchange.client_hearing(SHIPPER, Arc::new(listen)).await;
+        exchange.admin.close(WINDOW).await;
+        let published = shipper.results(WINDOW, &Focus::OWN).await.unwrap();
+        let profiles = shipper.counterparties(&published).await.unwrap();
+        assert_eq!(profiles[&0][&ACME], record.profile);
+    });
 }

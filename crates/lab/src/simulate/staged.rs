@@ -120,7 +120,7 @@ impl Scenario {
 /// What came of a staged simulation that kept every promise.
 pub struct Staged {
     pub passed: Passed,
-    /// For each deployment, its public record and what `bulkhead audit` finds in it.
+    /// For each deployment, its record and what `bulkhead audit` finds in it.
     pub audits: Vec<(PublicRecord, Findings)>,
 }
 
@@ -151,7 +151,7 @@ pub fn stage(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) 
                 .host()
                 .timeout(AUDIT_TIME_MAX, audit(cluster, exchange))
                 .await;
-            audits.push(audited.context("the public record cannot be had")??);
+            audits.push(audited.context("the record cannot be had")??);
         }
         Ok(())
     })?;

@@ -68,11 +68,14 @@ fn an_owner_withdraws_and_confirms_in_the_round_in_which_it_loses_two_devices() 
     let named_as = |output: &str| {
         let ours = results
             .clone()
-            .filter(|it| it["public"][output] == "carrier-100000");
+            .filter(|it| it["private"]["carrier-100000"][output] == "carrier-100000");
         Json::from_iter(ours.map(|it| it["auction"].clone()))
     };
     assert_eq!(named_as("offered"), json!([1, 2, 3]));
     assert_eq!(named_as("winner"), json!([2, 3]));
+    crate::name_auditor(market.run("bidder laptop audit"), |words| {
+        market.admin(words)
+    });
     run("bidder laptop audit");
 }
 
@@ -128,6 +131,9 @@ fn an_owner_disowns_a_thief_and_withdraws_everything() {
 
     close(&market.folder.path().join("cluster"), "lane");
     assert!(!run("bidder laptop results --round 0").contains(r#""auction":"#));
+    crate::name_auditor(market.run("bidder laptop audit"), |words| {
+        market.admin(words)
+    });
     run("bidder laptop audit");
 }
 
