@@ -12,7 +12,7 @@
 //!   [`series`] replaces others of its party.
 //! - Each party has its [`room`] for sheets, within the [`limits`] that administrators set.
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
-//! - Anyone may fetch the [`log`] and the [`record`] of it all.
+//! - Each party is shown a [`result_view`] of its own. Auditors may fetch the [`log`] and the [`record`] of it all.
 //!
 //! The [`ledger`] is what the log's entries add up to, and a [`snapshot`] saves replaying them.
 //! [`bidder`], [`admin`] and [`feed`] are the
@@ -61,6 +61,7 @@ pub mod resumption;
 pub mod room;
 pub mod roster;
 pub mod rules;
+pub mod salt;
 pub mod schedules;
 pub mod seal;
 pub mod series;

@@ -53,7 +53,7 @@ pub struct Arguments {
     /// The same seed makes the same bids
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Keep the results, the history and the public record here
+    /// Keep the results, the history and the record here
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     #[command(flatten)]
@@ -216,7 +216,7 @@ fn clear_one_round(
     }
     Ok(writeln!(
         stdout,
-        "All {} results are right, and the public record is sound.",
+        "All {} results are right, and the record is sound.",
         lines.len()
     )?)
 }

@@ -73,7 +73,7 @@ pub async fn browse(cluster: &Cluster) {
 
 async fn assert_audited_within(cluster: &Cluster, patience: Duration, rate: Option<u64>) {
     let world = &cluster.world;
-    let auditor = client(cluster, "auditor", 1).await;
+    let auditor = client(cluster, "auditor", 0).await;
     let ledger = ledger(cluster).await;
     world.set_rate_to(&world.machine("auditor"), rate);
     let fetching = auditor.record(Window::first(0).shard(0), &ledger);
@@ -220,7 +220,7 @@ fn a_new_disk_on_a_line_that_crawls_gets_a_record() {
 fn a_record_can_be_fetched_while_it_is_read_for_its_results() {
     after_a_long_record(async |cluster| {
         let reader = client(cluster, "reader", 0).await;
-        let auditor = client(cluster, "auditor", 1).await;
+        let auditor = client(cluster, "auditor", 0).await;
         let ledger = ledger(cluster).await;
         let audits = async {
             loop {
