@@ -18,18 +18,22 @@ fn all_operators_replace_the_same_sheets_whatever_each_was_sent() {
         members: 6,
         ..Arbitrary::default()
     };
-    let mut scenario = Scenario::calm()
-        .deploying(LANE, |interface| plan.generate(interface))
-        .unwrap();
-    scenario.exchange_mut().program.shards = 2;
-    scenario.all_reserve = true;
-    scenario.has_series = true;
-    for number in 0..3 {
-        let carrier = Party { role: 0, number };
-        scenario.rogues.insert((0, carrier), Trick::ReplaceUnevenly);
-    }
-    let staged = stage(0, scenario, async |_| {}).unwrap();
+    let play = |seed| {
+        let mut scenario = Scenario::calm()
+            .deploying(LANE, |interface| plan.generate(interface))
+            .unwrap();
+        scenario.exchange_mut().program.shards = 2;
+        scenario.all_reserve = true;
+        scenario.has_series = true;
+        for number in 0..3 {
+            let carrier = Party { role: 0, number };
+            scenario.rogues.insert((0, carrier), Trick::ReplaceUnevenly);
+        }
+        stage(seed, scenario, async |_| {}).unwrap()
+    };
+    // Which sheets a run replaces is a matter of chance.
+    let runs = [0, 1, 2, 3].map(play);
     for path in ["sheet-below-a-floor", "sheet-left-out-of-a-plan"] {
-        assert!(staged.took(path) > 0, "no {path}");
+        assert!(runs.iter().any(|it| it.took(path) > 0), "no {path}");
     }
 }

@@ -30,7 +30,7 @@ use std::{
 /// What is left out stays as it is, or at the default.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::Args)]
 pub struct QuotaOptions {
-    /// How many bids each may send in a window for the auctions of any one shard, with amendments. It may withdraw as many
+    /// How many bids each may send in a window for the auctions of any one shard, with amendments
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     bids: Option<u64>,
     /// How many sheets each may send in a window, for all shards together. It gets as many again for
@@ -40,8 +40,8 @@ pub struct QuotaOptions {
     /// How many slots each may use in one auction
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     slots: Option<u16>,
-    /// How many auctions each may post for one round, with changes, if the program lets it post. It may
-    /// withdraw as many. With 0 it can only bid
+    /// How many auctions each may post for one round, with changes, if the program lets it post.
+    /// With 0 it can only bid
     #[arg(long, value_name = "N")]
     postings: Option<u64>,
     /// Whether each may go beyond these numbers while the deployment's pool lasts [default: yes for
