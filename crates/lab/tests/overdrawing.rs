@@ -1,7 +1,7 @@
 //! Parties that send each operator other sheets cannot take a round past its budget.
 //!
 //! Every staged run also checks that no saved sheet is lost, that the results are the central
-//! program's, that only cheaters are named, and that the public record passes the audit.
+//! program's, that only cheaters are named, and that the record passes the audit.
 
 use bulkhead_client::{Client, Config, Error, Fate, Order, Post};
 use bulkhead_lab::{
