@@ -3,7 +3,7 @@
 use crate::Agent;
 use bulkhead_client::{
     Config,
-    account::{AccountKeys, Amendment, RecoveryCode, Registry, application},
+    account::{AccountKeys, Amendment, RecoveryCode, Registry, UNKNOWN_CODE, application},
 };
 use bulkhead_host::{
     Host,
@@ -133,9 +133,7 @@ impl Device {
         let registry = Registry::connect(&self.host, &self.cluster, code.key())?;
         let asking = registry.account(code.key().public().to_bytes());
         let Some(old) = self.patiently(asking).await? else {
-            return Err(JsError::new(
-                "the operators know no account with that recovery code",
-            ));
+            return Err(JsError::new(UNKNOWN_CODE));
         };
         let amendment = Amendment::enrolling(&old.record, name, self.key.public(), removes_others);
         let amending = registry.amend(&code, &old.record, amendment);

@@ -3,7 +3,7 @@ mod profile;
 use crate::{device::Device, files, home, print_line, values::seconds};
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::account::{
-    AccountError, AccountKeys, Amendment, RecoveryCode, Registry, application,
+    AccountError, AccountKeys, Amendment, RecoveryCode, Registry, UNKNOWN_CODE, application,
 };
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_protocol::{
@@ -301,7 +301,7 @@ impl Owner {
         let view = self
             .patiently(registry.account(code.key().public().to_bytes()))
             .await?;
-        let view = view.context("the operators know no account with that recovery code")?;
+        let view = view.context(UNKNOWN_CODE)?;
         let key = Device::key_in(&self.home)?;
         let amendment = Amendment::enrolling(&view.record, name, key.public(), removes_others);
         let device = Device {

@@ -23,6 +23,9 @@ const CHECK_BYTES: usize = 2;
 pub const REMOVAL_LOST: &str = "the operators have lost the removal of a device, as they may in a refounding, so it can bid and read again; \
     remove it once more. This device sends nothing until then";
 
+/// What to tell the holder of a code to which the operators show no account. They answer both cases alike.
+pub const UNKNOWN_CODE: &str = "the operators know no account with that recovery code; it has been replaced, or is for another market";
+
 /// What an account's owner keeps on paper: ten groups of four hexadecimal digits, of which the last is a check.
 #[derive(Clone)]
 pub struct RecoveryCode([u8; CODE_BYTES]);

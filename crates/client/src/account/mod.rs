@@ -8,5 +8,5 @@ mod registry;
 
 pub(crate) use counterparties::DirectoryCopy;
 pub use counterparties::{Profiles, is_something, parties_named};
-pub use keys::{AccountError, AccountKeys, Amendment, REMOVAL_LOST, RecoveryCode};
+pub use keys::{AccountError, AccountKeys, Amendment, REMOVAL_LOST, RecoveryCode, UNKNOWN_CODE};
 pub use registry::Registry;
