@@ -6,7 +6,7 @@
 //!
 //! A market that the agent only reads has a state [beside](Store::beside) that, and shares the pages.
 //!
-//! What is large and never changes is on [`pages`] instead, which are read when they are asked for.
+//! What is large and never changes is on *pages* instead, which are read when they are asked for.
 
 mod pages;
 mod roll;
