@@ -10,7 +10,8 @@ use bulkhead_lab::{
 };
 use bulkhead_mpc_core::TripleLayout;
 use bulkhead_mpc_net::wire::MpcMessage;
-use bulkhead_workload::Arbitrary;
+use bulkhead_primitives::Party;
+use bulkhead_workload::{Arbitrary, Row};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -104,4 +105,53 @@ fn rounds_of_changing_size_go_on_in_one_stock() {
 fn narrow_gates_take_every_stream() {
     let (streams, _) = play(Network::default(), &[29]);
     assert_eq!(streams, [3]);
+}
+
+/// Its result and its carry come last, and must still be found in their places.
+#[test]
+fn a_crowded_auction_in_a_stream_of_its_own_keeps_its_place_in_every_stage() {
+    const TWO_STAGES: &str = "
+        committee 7 tolerating 2;
+        family Carrier;
+        program two_stages() {
+            stage first;
+            input early: [u8] from Carrier {read: sender, trust: sender};
+            let early = endorse early to {trust: all};
+            stage second;
+            input late: [u8] from Carrier {read: sender, trust: sender};
+            let late = endorse late to {trust: all};
+            output least to all = declassify early.concat(late).min() to {read: all};
+        }";
+    const CROWDED: u32 = 3;
+    let crowded = |interface: &_| {
+        let plan = Arbitrary {
+            rounds: 1,
+            auctions: 300,
+            members: 6,
+            ..Arbitrary::default()
+        };
+        let mut workload = plan.generate(interface);
+        workload.rows.retain(|row| row.auction < 10);
+        let senders = (0..2).flat_map(|input| (0..plan.members).map(move |it| (input, it)));
+        for (input, number) in senders {
+            workload.rows.extend((plan.slots..100).map(|slot| Row {
+                round: 0,
+                auction: CROWDED,
+                input,
+                party: Party { role: 0, number },
+                slot,
+                version: 1,
+                at_ms: 0,
+                words: Some([u64::from(slot) + 100].into()),
+            }));
+        }
+        workload
+    };
+    let mut scenario = Scenario::calm()
+        .deploying_on(APART, TWO_STAGES, crowded)
+        .unwrap();
+    let program = &mut scenario.exchange_mut().program;
+    program.shape = TripleLayout::new(STREAMS, 3).unwrap();
+    program.stream_bids_min = STREAM_BIDS_MIN;
+    stage(0, scenario, async |_| {}).unwrap();
 }

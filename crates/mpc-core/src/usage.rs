@@ -1,7 +1,7 @@
 //! How much of each template's pool a computation takes.
 
 use crate::{GROUP_BITS, Layer, Positions, Template};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Groups of gates, by template. A layer takes whole groups, so each rounds up.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -24,6 +24,22 @@ impl Usage {
             }
         }
         Self(usage)
+    }
+
+    /// The same if each of the streams that have taken anything had taken, of each template, as much as the
+    /// one that took most.
+    pub fn at_most_between(start: &Positions, end: &Positions) -> Self {
+        let mut most = BTreeMap::new();
+        let mut streams = BTreeSet::new();
+        for (stream, template, position) in end.iter() {
+            let groups = position.saturating_sub(start.get(stream, template));
+            if groups > 0 {
+                let most: &mut u64 = most.entry(template).or_default();
+                *most = u64::from(groups).max(*most);
+                streams.insert(stream);
+            }
+        }
+        Self(most).scaled(streams.len() as u64, 1)
     }
 
     pub fn add_layer(&mut self, layer: &Layer) {
@@ -78,5 +94,26 @@ impl Usage {
     /// For each template, how many groups of gates.
     pub fn groups(&self) -> impl Iterator<Item = (Template, u64)> {
         self.0.iter().map(|(&template, &groups)| (template, groups))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_stream_may_come_to_take_what_the_greediest_took() {
+        let mut start = Positions::default();
+        start.advance(1, Template::AND, 5);
+        start.advance(2, Template::AND, 100);
+        let mut end = start.clone();
+        end.advance(0, Template::AND, 10);
+        end.advance(1, Template::AND, 35);
+        let groups = |usage: Usage| Vec::from_iter(usage.groups());
+        assert_eq!(groups(Usage::between(&start, &end)), [(Template::AND, 40)]);
+        assert_eq!(
+            groups(Usage::at_most_between(&start, &end)),
+            [(Template::AND, 60)]
+        );
     }
 }

@@ -39,7 +39,7 @@ use bulkhead_deployment::sizing::BATCH_BYTES_MIN;
 use bulkhead_engine::{Auction, Engine, RoundSize};
 use bulkhead_host::{DiskError, Host, Mesh, SpoolBudget, Task};
 use bulkhead_intake::{AgreedSet, KeptSheet};
-use bulkhead_mpc_core::{Evidence, PadCache, Seeds, StockCursor, Usage};
+use bulkhead_mpc_core::{Evidence, PadCache, Seeds, StockCursor};
 use bulkhead_mpc_net::{Computation, Sink};
 use bulkhead_primitives::{Digest, OperatorId, Time, Window, codec};
 use bulkhead_protocol::{
@@ -536,6 +536,7 @@ async fn evaluate(
         whole.append(task.await?);
         tasks.extend(unstarted.next());
     }
+    whole.sort();
 
     let Part {
         results,
@@ -563,7 +564,7 @@ async fn evaluate(
     let made_late = computation.made_ands() - made_ahead;
     tracing::debug!(%shard, ready, made_ahead, made_late, sent_bytes = host.sent_bytes(), "products");
 
-    pool::note_use(live, Usage::between(&cursor.positions, &positions));
+    pool::note_use(live, &cursor.positions, &positions);
     // Every stream has finished, so these cover all that the window takes. Unused templates keep
     // their positions.
     cursor.positions.merge(&positions);

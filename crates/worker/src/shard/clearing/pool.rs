@@ -16,7 +16,7 @@ use crate::shard::{
 };
 use bulkhead_engine::{Engine, RoundSize};
 use bulkhead_host::Host;
-use bulkhead_mpc_core::Usage;
+use bulkhead_mpc_core::{Positions, Usage};
 use bulkhead_mpc_net::Computation;
 use bulkhead_primitives::Instant;
 use bulkhead_protocol::timing;
@@ -63,6 +63,9 @@ impl Load {
 pub struct Demand {
     /// What the last one took. Until it is computed, what it was expected to take.
     usage: Usage,
+    /// The same if every stream had taken what any did. Each batch picks its own gates, and no stream can
+    /// use another's triples.
+    at_most: Usage,
     /// Of the last two that had bids, by round.
     loads: BTreeMap<u64, Load>,
     /// The latest estimate for a burst, and the usual load that it was made from.
@@ -71,6 +74,7 @@ pub struct Demand {
 
 impl Demand {
     fn note(&mut self, round: u64, load: Load, usage: Usage) {
+        self.at_most = usage.clone();
         self.usage = usage;
         self.loads.insert(round, load);
         if self.loads.len() > 2 {
@@ -113,6 +117,8 @@ struct Forecast<'a> {
     /// In a first window with groups, what a burst on top of the bids so far would take. Such a round
     /// takes more products than the rush leaves time to make, and of other templates than its start.
     first_burst: Usage,
+    /// What lets any one stream clear the crowded auctions. The rest of it stays in stock.
+    for_crowd: Usage,
 }
 
 /// Triples and the reserve take an eighth of `memory_bytes` at most.
@@ -141,6 +147,7 @@ pub async fn fill(
             last_usage: Usage::default(),
             last_bids: 0,
             first_burst: Usage::default(),
+            for_crowd: Usage::default(),
         },
     };
     loop {
@@ -155,8 +162,10 @@ pub async fn fill(
     }
 }
 
-/// The window has been computed, and has taken this. No forecast is as good a guide to the next.
-pub fn note_use(live: &WindowTask, usage: Usage) {
+/// The window has been computed, and has taken the stock from `start` to `end`. No forecast is as good a
+/// guide to the next.
+pub fn note_use(live: &WindowTask, start: &Positions, end: &Positions) {
+    let usage = Usage::between(start, end);
     report_traffic(live, &usage);
     if let Some(demand) = live
         .server
@@ -167,6 +176,7 @@ pub fn note_use(live: &WindowTask, usage: Usage) {
         && demand.loads.keys().next_back() == Some(&live.window.round)
     {
         demand.usage = usage;
+        demand.at_most = Usage::at_most_between(start, end);
     }
 }
 
@@ -218,13 +228,19 @@ impl Pool<'_> {
         self.forecast.last_bids = last_bids as u64;
         self.forecast.last_usage = usual.clone();
         let mut burst = estimate_burst(live, engine, self.forecast.host).await;
-        let mut wanted = usual.scaled(11, 10);
+        let mut wanted = demand.at_most.scaled(11, 10);
         let mut reserve = Reserve::default();
         loop {
             if self.forecast.is_stale() {
                 self.forecast.renew(engine).await;
                 // Batches differ in which gates they take, so what any sample took stays wanted.
                 wanted.cover(&self.forecast.usage.scaled(MARGIN_PARTS + 1, MARGIN_PARTS));
+                wanted.cover(
+                    &self
+                        .forecast
+                        .for_crowd
+                        .scaled(MARGIN_PARTS + 1, MARGIN_PARTS),
+                );
                 burst.cover(&self.forecast.first_burst.scaled(9, 8));
             }
             let spare = if is_rush(live) {
@@ -411,6 +427,7 @@ impl Forecast<'_> {
             auctions: server.listing(&server.worker.view(), window.round).len(),
             bids: sample.all_bids as usize,
         };
+        let streams = busy_streams(&self.live.rule.program, &engine, size.auctions, size.bids);
         let looks_ahead = engine.has_groups()
             && self.has_wide_gates
             && self.last_bids == 0
@@ -424,9 +441,18 @@ impl Forecast<'_> {
                 None
             };
             let usage = engine.usage_of(batch, size)?;
-            Some((usage.scaled(sample.all_bids, sample.bids), burst))
+            let crowd = sample
+                .crowd
+                .and_then(|lot| engine.usage_of(lot.into_batch(window).ok()?, size));
+            Some((usage.scaled(sample.all_bids, sample.bids), burst, crowd))
         };
-        let (usage, burst) = self.host.compute(rehearse).await?;
+        let (mut usage, burst, crowd) = self.host.compute(rehearse).await?;
+        if crowd.is_some() && streams > 1 {
+            // The other auctions have a stream fewer.
+            usage = usage.scaled(streams.into(), u64::from(streams) - 1);
+        }
+        let crowd = crowd.unwrap_or_default().scaled(streams.into(), 1);
+        self.for_crowd = crowd.with_products(crowd.products().min(usage.products()));
         self.first_burst = burst.unwrap_or_default();
         Some(usage)
     }

@@ -53,6 +53,17 @@ impl Part {
         self.cost.add(next.cost);
         self.positions.merge(&next.positions);
     }
+
+    /// By auction, whichever stream had each. What was only handed on stays at the carry's end.
+    pub fn sort(&mut self) {
+        let passed_on = self.carry.split_off(self.results.len());
+        let own = self.leaves.drain(..).zip(self.carry.drain(..));
+        let mut auctions: Vec<_> = self.results.drain(..).zip(own).collect();
+        auctions.sort_by_key(|(result, _)| result.auction);
+        (self.results, (self.leaves, self.carry)) = auctions.into_iter().unzip();
+        self.carry.extend(passed_on);
+        self.run_ends.sort_by_key(|(auction, _)| *auction);
+    }
 }
 
 pub async fn run_stream(

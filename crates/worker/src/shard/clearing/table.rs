@@ -8,9 +8,10 @@
 //! a scratch file, and each batch reads its own auctions back when its turn comes (`lines`).
 //!
 //! How auctions fall into streams and batches picks the mask of every gate. It follows from the
-//! agreed set and the constants here alone, and never from the order in which this operator
-//! happened to get its pages.
+//! agreed set alone (`dealing`), and never from the order in which this operator happened to get its
+//! pages.
 
+mod dealing;
 mod lines;
 #[cfg(test)]
 mod tests;
@@ -32,18 +33,16 @@ use bulkhead_protocol::{
     shuffle::{Fragment, Participation, ParticipationBuilder},
     standing::{BidEntry, Stands, resolve_in},
 };
+use dealing::{BYTES_A_WEIGHT, batch_weight, crowded, weight};
 use lines::{BidRows, Source};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::take,
     ops::RangeInclusive,
     sync::Arc,
 };
 use tokio::sync::oneshot;
 
-/// What an auction weighs before it has any bid, in lines.
-const AUCTION_WEIGHT: usize = 2;
-/// A line weighs one for each of these that the program may need for it.
-const BYTES_A_WEIGHT: u64 = 1 << 10;
 /// A list that an earlier stage handed on is taken to have a row for so many bytes of the carry.
 const CARRY_BYTES_A_LINE: usize = 4;
 
@@ -131,6 +130,8 @@ pub struct Sample {
     pub bids: u64,
     /// Of the whole shard.
     pub all_bids: u64,
+    /// The crowded auctions, if those are to have a stream of their own. The `lot` has none of them.
+    pub crowd: Option<UnresolvedBatch>,
 }
 
 /// Asks for a [`Sample`]. Different offsets give different auctions.
@@ -359,33 +360,42 @@ impl Table {
     ) -> Option<Sample> {
         let has_groups = self.sharer.schema.group_key.is_some();
         let stride = streams.min(auctions.len()).max(1);
-        let mut lot = UnresolvedBatch {
+        let empty_lot = || UnresolvedBatch {
             sharer: self.sharer.clone(),
             counts: None,
-            overdrawn,
+            overdrawn: overdrawn.clone(),
             auctions: Vec::new(),
             lines: Vec::new(),
             most_lines: 0,
             estimated_bytes: 0,
         };
+        let with_lines = |auction: Auction| {
+            let lines = self.auctions.get(self.sharer.place_of(auction.number))?;
+            Some((auction, lines))
+        };
+        let auctions: Vec<_> = auctions.into_iter().filter_map(with_lines).collect();
         let batch_weight = batch_weight(batch_bytes);
+        let weights: Vec<_> = auctions
+            .iter()
+            .map(|(_, lines)| weight(lines.lines.len(), batch_weight, &bytes_a_bid))
+            .collect();
+        let crowded = crowded(&weights, streams, batch_weight);
+
+        let mut lot = empty_lot();
+        let mut crowd = None;
         let mut room = batch_weight;
-        for (auction, lines) in auctions
-            .into_iter()
-            .filter_map(|auction| {
-                let lines = self.auctions.get(self.sharer.place_of(auction.number))?;
-                Some((auction, lines))
-            })
-            .skip(offset % stride)
-            .step_by(stride)
-        {
-            let weight = weight(lines.lines.len(), batch_weight, &bytes_a_bid);
+        for (place, ((auction, lines), weight)) in auctions.into_iter().zip(weights).enumerate() {
+            let taker = if crowded.contains(&place) {
+                crowd.get_or_insert_with(empty_lot)
             // A round with groups is one batch, however large.
-            if weight < room || has_groups {
+            } else if place % stride == offset % stride && (weight < room || has_groups) {
                 room = room.saturating_sub(weight);
-                lot.auctions.push(auction);
-                lot.lines.push(lines.in_memory());
-            }
+                &mut lot
+            } else {
+                continue;
+            };
+            taker.auctions.push(auction);
+            taker.lines.push(lines.in_memory());
         }
         let bids = lot.lines.iter().map(|lines| lines.lines.len() as u64).sum();
         let all_bids = self.bids.iter().sum::<usize>() as u64;
@@ -393,6 +403,7 @@ impl Table {
             lot,
             bids,
             all_bids,
+            crowd,
         })
     }
 
@@ -495,13 +506,14 @@ impl AgreedTable {
         self.resting + self.parties.values().sum::<u64>() as usize
     }
 
-    /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run
-    /// into batches. `busy_streams` says how many of the streams so many bids are worth, and
+    /// Deals the shard's auctions out to the streams' batches.
+    ///
+    /// `busy_streams` says how many of the streams so many bids are worth, and
     /// `bytes_a_bid` is the memory that the program needs for each bid of an auction with so many.
     /// A batch needs about `batch_bytes`, unless one auction needs more.
     pub fn deal(
         mut self,
-        auctions: Vec<Auction>,
+        mut auctions: Vec<Auction>,
         overdrawn: &BTreeSet<Party>,
         streams: usize,
         busy_streams: impl Fn(usize) -> usize,
@@ -514,13 +526,8 @@ impl AgreedTable {
                 .clone()
                 .map(|it| self.lines.get(it).map_or(0, |it| *it)),
         );
-        let take = |place| {
-            self.auctions
-                .get_mut(place)
-                .map(std::mem::take)
-                .unwrap_or_default()
-        };
-        self.auctions = places.map(take).collect();
+        let take_rows = |place| self.auctions.get_mut(place).map(take).unwrap_or_default();
+        self.auctions = places.map(take_rows).collect();
         for (lines, auction) in lines.iter_mut().zip(&auctions) {
             *lines += auction.carry.len() / CARRY_BYTES_A_LINE;
         }
@@ -531,16 +538,16 @@ impl AgreedTable {
             .collect();
 
         let has_groups = self.sharer.schema.group_key.is_some();
-        let mut sizes = if has_groups && !auctions.is_empty() {
+        let mut plan = if has_groups && !auctions.is_empty() {
             // A cut anywhere could part the auctions of a group.
-            vec![vec![auctions.len()]]
+            vec![vec![Vec::from_iter(0..auctions.len())]]
         } else {
             // A batch that had to wait for another would add all of its exchanges to the wait.
             let batches = weights.iter().sum::<usize>().div_ceil(batch_weight);
             let busy_streams = busy_streams(lines.iter().sum()).max(batches).min(streams);
-            plan(&weights, busy_streams, batch_weight)
+            dealing::plan(&weights, busy_streams, batch_weight)
         };
-        sizes.resize(streams, Vec::new());
+        plan.resize(streams, Vec::new());
 
         // If every fragment counts, no row needs to be looked up.
         let counts = if self.counted.counts.contains(&false) {
@@ -548,68 +555,31 @@ impl AgreedTable {
         } else {
             None
         };
-        let mut auctions = auctions.into_iter();
-        let mut tables = self.auctions.into_iter();
-        let mut next = 0;
-        let mut lot = |size| {
-            let first = next;
-            next += size;
+        let mut lot = |places: Vec<usize>| {
+            let own_lines = places.iter().map(|&place| lines[place]);
             let most_lines = if has_groups {
-                lines[first..next].iter().sum::<usize>().max(size)
+                own_lines.sum::<usize>().max(places.len())
             } else {
-                lines[first..next].iter().copied().max().unwrap_or(0)
+                own_lines.max().unwrap_or(0)
             };
+            let weight: usize = places.iter().map(|&place| weights[place]).sum();
+            let take_both =
+                |&place: &usize| (take(&mut auctions[place]), take(&mut self.auctions[place]));
+            let (auctions, lines) = places.iter().map(take_both).unzip();
             UnresolvedBatch {
                 sharer: self.sharer.clone(),
                 counts: counts.clone(),
                 overdrawn: overdrawn.clone(),
-                auctions: auctions.by_ref().take(size).collect(),
-                lines: tables.by_ref().take(size).collect(),
+                auctions,
+                lines,
                 most_lines: most_lines as u64,
-                estimated_bytes: weights[first..next].iter().sum::<usize>() as u64 * BYTES_A_WEIGHT,
+                estimated_bytes: weight as u64 * BYTES_A_WEIGHT,
             }
         };
-        sizes
-            .into_iter()
-            .map(|sizes| sizes.into_iter().map(&mut lot).collect())
+        plan.into_iter()
+            .map(|batches| batches.into_iter().map(&mut lot).collect())
             .collect()
     }
-}
-
-fn batch_weight(batch_bytes: u64) -> usize {
-    (batch_bytes / BYTES_A_WEIGHT).clamp(1, u32::MAX.into()) as usize
-}
-
-/// Of an auction with so many lines. One that fills a batch weighs no more than that, since it
-/// cannot be split.
-fn weight(lines: usize, batch_weight: usize, bytes_a_bid: impl Fn(u64) -> u64) -> usize {
-    let lines = (AUCTION_WEIGHT + lines) as u64;
-    let weight_a_line = (bytes_a_bid(lines) / BYTES_A_WEIGHT).max(1);
-    lines.saturating_mul(weight_a_line).min(batch_weight as u64) as usize
-}
-
-/// For each stream, how many auctions each of its batches has.
-fn plan(weights: &[usize], streams: usize, batch_weight: usize) -> Vec<Vec<usize>> {
-    // The pool prepares only for the first streams then, one for each auction.
-    if weights.len() <= streams {
-        let mut sizes = vec![vec![1]; weights.len()];
-        sizes.resize(streams, Vec::new());
-        return sizes;
-    }
-    let total: usize = weights.iter().sum();
-    let batches_a_stream = total.div_ceil(streams * batch_weight).max(1);
-    let mut sizes = vec![0; streams * batches_a_stream];
-    let mut before = 0;
-    for weight in weights {
-        // An auction goes to the batch in which its middle falls.
-        let batch = (2 * before + weight) * sizes.len() / (2 * total);
-        sizes[batch] += 1;
-        before += weight;
-    }
-    sizes
-        .chunks(batches_a_stream)
-        .map(|sizes| sizes.iter().copied().filter(|&size| size > 0).collect())
-        .collect()
 }
 
 impl UnresolvedBatch {

@@ -5,35 +5,6 @@ use bulkhead_mpc_core::Seeds;
 use bulkhead_primitives::{Committee, Digest};
 use bulkhead_protocol::{fixtures::*, sheet::CheckedSheet};
 
-const BATCH_WEIGHT: usize = 1 << 18;
-
-#[test]
-fn streams_are_balanced_and_batches_bounded() {
-    assert_eq!(plan(&[], 2, BATCH_WEIGHT), [[0; 0]; 2]);
-    assert_eq!(plan(&[6, 2, 2, 2], 2, BATCH_WEIGHT), [[1], [3]]);
-    assert_eq!(
-        plan(&[BATCH_WEIGHT / 4; 16], 2, BATCH_WEIGHT),
-        [[4, 4], [4, 4]]
-    );
-}
-
-#[test]
-fn a_few_auctions_take_the_first_streams() {
-    assert_eq!(plan(&[9], 3, BATCH_WEIGHT), [vec![1], vec![], vec![]]);
-    assert_eq!(
-        plan(&[1000, 1, 1], 4, BATCH_WEIGHT),
-        [vec![1], vec![1], vec![1], vec![]]
-    );
-}
-
-#[test]
-fn a_rule_whose_cost_grows_with_the_square_of_its_bids_gets_smaller_batches() {
-    let linear = [weight(1000, BATCH_WEIGHT, |_| 500); 64];
-    let quadratic = [weight(1000, BATCH_WEIGHT, |bids| 64 * bids); 64];
-    assert_eq!(plan(&linear, 1, BATCH_WEIGHT), [[64]]);
-    assert_eq!(plan(&quadratic, 1, BATCH_WEIGHT), [[4; 16]]);
-}
-
 #[test]
 fn batches_depend_on_the_agreed_set_alone() {
     let ledger = ledger(1);
