@@ -269,7 +269,8 @@ impl Pool<'_> {
             let mut demands = live.server.clearing.demand.lock();
             let demand = demands.entry(demand_key(live)).or_default();
             demand.note(live.window.round, load, self.forecast.for_all_bids());
-        } else {
+        }
+        if self.forecast.is_outgrown() {
             // The log now takes a while to agree, and the processors have nothing else to do.
             self.forecast.renew(engine).await;
         }
@@ -350,6 +351,12 @@ impl Forecast<'_> {
 
     fn bids_so_far(&self) -> u64 {
         self.arrivals.bids.lock().iter().sum::<usize>() as u64
+    }
+
+    /// Whether it is too far from the bids to be scaled to them. A few bids take far more products each
+    /// than many do, since every layer takes whole groups.
+    fn is_outgrown(&self) -> bool {
+        self.bids == 0 || 2 * self.bids_so_far() > 3 * self.bids.max(self.last_bids)
     }
 
     fn is_stale(&self) -> bool {
