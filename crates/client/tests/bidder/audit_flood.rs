@@ -1,4 +1,4 @@
-//! Parties that ask for the log, and hang up before the answer.
+//! Auditors that ask for the log, and hang up before the answer.
 
 use crate::{exchange::*, test};
 use bulkhead_host::{Host, Limits, Link, LinkKind};
@@ -38,6 +38,14 @@ async fn ask(host: &Host, party: Party, gateway: &str) -> Link {
 #[test]
 fn abandoned_questions_do_not_pile_up_at_the_control_node() {
     test(|exchange| async move {
+        for party in [CARRIER, SHIPPER] {
+            exchange
+                .admin
+                .name_auditor(party_key(party).public())
+                .await
+                .unwrap();
+        }
+        exchange.world.sleep(Duration::from_secs(1)).await;
         let gateways = &exchange.admin.cluster().operators[0].gateways;
         let host = exchange.machine(CARRIER).boot();
         for _ in 0..200 {
