@@ -111,3 +111,6 @@ Entry 1060 blamed the line, and this entry first blamed QUIC. One shard with 770
 | TCP | 1.84, 1.70 |
 
 None of them matters. The clusters took 160 core-hours.
+
+## The table again
+**The question, written first.** What is left once sheets are checked after they are read, winners take their losers along, and the crowd has its own stream? It takes the same machines, but for the liars'.
