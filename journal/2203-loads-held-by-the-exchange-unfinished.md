@@ -33,7 +33,7 @@ It changes the ledger, the records, the client, the agent and both pages at once
 Two of its goals are missed:
 
 - For 50,000 loads with terms the log grows by 16%, although log and sheets together shrink by 42%. Without terms the log shrinks by 24%. These are encoded bytes.
-- A new folder would read a year of news in about half an hour, by arithmetic. A worker reads a piece of 1 MiB for each round, so it needs an index by party.
+- A new folder would read a year of news in about half an hour, by arithmetic. A worker reads a piece of 1 MiB for each round, so it needs an index by party. [2262](2262-a-year-of-news.md) has since built that.
 
 ## What the first whole run found
 

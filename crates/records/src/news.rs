@@ -6,7 +6,7 @@ use crate::{
     Records,
     archive::Archive,
     askers::Account,
-    news_index::{OwnNews, VOLUME_ROUNDS},
+    news_index::{OwnNews, VOLUME_ROUNDS, VOLUMES_AT_ONCE},
     piece_reader::{self, PieceQuery},
     record::{EncodedRecord, Unreadable},
 };
@@ -14,35 +14,50 @@ use bulkhead_host::{DiskError, Spool};
 use bulkhead_primitives::{Party, Window, codec};
 use bulkhead_protocol::{load::News, record::list_bytes_max};
 use bytes::Bytes;
-use std::sync::Arc;
+use futures::future::try_join_all;
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::oneshot;
 
 /// Finds one party's news of round after round, at its cost.
 pub struct NewsReader<'a> {
     records: &'a Records,
     account: Arc<dyn Account>,
-    /// The volume that was asked last, and what it had.
-    last: Option<(u64, Option<OwnNews>)>,
+    rounds: &'a [u64],
+    /// The volumes that were asked last, and what they had.
+    volumes: BTreeMap<u64, Option<OwnNews>>,
 }
 
 impl<'a> NewsReader<'a> {
-    pub fn new(records: &'a Records, account: Arc<dyn Account>) -> Self {
+    /// It reads ahead among these rounds.
+    pub fn new(records: &'a Records, account: Arc<dyn Account>, rounds: &'a [u64]) -> Self {
         Self {
             records,
             account,
-            last: None,
+            rounds,
+            volumes: BTreeMap::new(),
         }
+    }
+
+    async fn read_volumes_from(&mut self, round: u64) -> Result<(), DiskError> {
+        let coming = self.rounds.iter().skip_while(|it| **it != round);
+        let mut volumes = Vec::from_iter(coming.map(|it| it / VOLUME_ROUNDS));
+        volumes.dedup();
+        volumes.truncate(VOLUMES_AT_ONCE);
+        let index = &self.records.news_index;
+        let news = try_join_all(volumes.iter().map(|it| index.news(*it, &*self.account))).await?;
+        self.volumes = volumes.into_iter().zip(news).collect();
+        Ok(())
     }
 
     /// As [`Archive::news`].
     pub async fn news(&mut self, window: Window) -> Option<News> {
         let records = self.records;
         let volume = window.round / VOLUME_ROUNDS;
-        if self.last.as_ref().is_none_or(|(it, _)| *it != volume) {
-            let own = records.news_index.news(volume, &*self.account).await;
-            self.last = Some((volume, own.map_err(|it| records.server.fail(it)).ok()?));
+        if !self.volumes.contains_key(&volume) {
+            let outcome = self.read_volumes_from(window.round).await;
+            outcome.map_err(|it| records.server.fail(it)).ok()?;
         }
-        if let Some((_, Some(own))) = &self.last {
+        if let Some(Some(own)) = self.volumes.get(&volume) {
             return own.get(&window.round).map_or(Some(News::default()), decode);
         }
         // A question in debt is dropped, and one about many long records would then never be answered.

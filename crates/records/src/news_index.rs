@@ -13,7 +13,7 @@ use bulkhead_protocol::record::list_bytes_max;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
 };
@@ -23,6 +23,14 @@ pub(crate) const VOLUME_ROUNDS: u64 = 64;
 const BLOCK_BYTES: usize = 8 << 10;
 /// What a block costs beyond its bytes: the opening of its journal.
 const OPENING_BYTES: usize = 8 << 10;
+/// A party's chain leads back to each volume about ten times, so this many blocks stay in memory.
+const CACHED_BLOCKS: usize = 1_024;
+/// What one of those costs.
+const CACHED_BYTES: usize = 512;
+/// So many volumes are read at once. Opening a journal is mostly waiting.
+pub(crate) const VOLUMES_AT_ONCE: usize = 8;
+/// A party with more in one volume takes several answers to get it, and each would read it all.
+const OWN_BYTES_MAX: usize = 512 << 10;
 /// A volume is made in memory. A shard of a national market has a quarter of this.
 const VOLUME_BYTES_MAX: usize = 64 << 20;
 /// Beside a cold store the disk must stop growing. This is fifteen months of rounds of ten minutes.
@@ -42,10 +50,37 @@ struct Directory {
 pub(crate) struct NewsIndex {
     host: Host,
     prefix: String,
-    /// Those on the disk, by number. A directory is read when it is first needed.
-    volumes: Mutex<BTreeMap<u64, Option<Arc<Directory>>>>,
-    /// A journal cannot be opened twice at once. Askers wait here in turn, for one block each.
-    turn: tokio::sync::Mutex<()>,
+    /// Those on the disk, by number.
+    volumes: Mutex<BTreeSet<u64>>,
+    cache: Mutex<Cache>,
+    /// A journal cannot be opened twice at once. Askers wait for their volume's in turn, for one block each.
+    turns: [tokio::sync::Mutex<()>; VOLUMES_AT_ONCE],
+}
+
+/// By volume and number.
+#[derive(Default)]
+struct Cache {
+    blocks: BTreeMap<(u64, usize), Bytes>,
+    /// The oldest first.
+    order: VecDeque<(u64, usize)>,
+}
+
+impl Cache {
+    fn insert(&mut self, place: (u64, usize), block: Bytes) {
+        self.blocks.insert(place, block);
+        self.order.push_back(place);
+        if self.order.len() > CACHED_BLOCKS
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.blocks.remove(&oldest);
+        }
+    }
+}
+
+enum Found {
+    News(OwnNews),
+    TooLong,
+    Damage,
 }
 
 fn encode(all: BTreeMap<Party, OwnNews>) -> Bytes {
@@ -88,12 +123,13 @@ impl NewsIndex {
         let prefix = format!("news-d{deployment}-{index}-v");
         let journals = host.journals().await?;
         let number = |name: &String| name.strip_prefix(&prefix)?.parse().ok();
-        let volumes = journals.iter().filter_map(number).map(|it| (it, None));
+        let volumes = journals.iter().filter_map(number);
         Ok(Self {
             host: host.clone(),
             volumes: Mutex::new(volumes.collect()),
             prefix,
-            turn: Default::default(),
+            cache: Mutex::default(),
+            turns: Default::default(),
         })
     }
 
@@ -102,10 +138,14 @@ impl NewsIndex {
     }
 
     fn has(&self, volume: u64) -> bool {
-        self.volumes.lock().contains_key(&volume)
+        self.volumes.lock().contains(&volume)
     }
 
-    /// The party's news in a volume, for which it pays. `None` if there is no such volume.
+    async fn take_turn(&self, volume: u64) -> tokio::sync::MutexGuard<'_, ()> {
+        self.turns[volume as usize % VOLUMES_AT_ONCE].lock().await
+    }
+
+    /// The party's news in a volume, for which it pays. `None` if the records must answer.
     pub async fn news(
         &self,
         volume: u64,
@@ -114,53 +154,48 @@ impl NewsIndex {
         if !self.has(volume) {
             return Ok(None);
         }
-        let news = match self.read(volume, account).await {
-            Err(error) if error.is_damage => None,
-            outcome => outcome?,
-        };
-        if news.is_none() {
-            self.remove(volume).await?;
+        match self.read(volume, account).await {
+            Ok(Found::News(news)) => return Ok(Some(news)),
+            Ok(Found::TooLong) => {}
+            Err(error) if !error.is_damage => return Err(error),
+            Ok(Found::Damage) | Err(_) => self.remove(volume).await?,
         }
-        Ok(news)
+        Ok(None)
     }
 
-    async fn read(&self, volume: u64, account: &dyn Account) -> Result<Option<OwnNews>, DiskError> {
+    async fn read(&self, volume: u64, account: &dyn Account) -> Result<Found, DiskError> {
         let Some(directory) = self.directory(volume, account).await? else {
-            return Ok(None);
+            return Ok(Found::Damage);
         };
         let place = directory.place_of(account.party());
+        if place.len() > OWN_BYTES_MAX {
+            return Ok(Found::TooLong);
+        }
         let mut bytes = Vec::new();
         for number in place.start / BLOCK_BYTES..place.end.div_ceil(BLOCK_BYTES) {
             let Some(block) = self.block(volume, number, account).await? else {
-                return Ok(None);
+                return Ok(Found::Damage);
             };
             bytes.extend_from_slice(&block);
         }
         let start = place.start % BLOCK_BYTES;
         let stretch = bytes.get(start..start + place.len());
-        Ok(stretch.and_then(|it| find(it, account.party())))
+        let news = stretch.and_then(|it| find(it, account.party()));
+        Ok(news.map_or(Found::Damage, Found::News))
     }
 
     async fn directory(
         &self,
         volume: u64,
         account: &dyn Account,
-    ) -> Result<Option<Arc<Directory>>, DiskError> {
-        if let Some(Some(known)) = self.volumes.lock().get(&volume) {
-            return Ok(Some(known.clone()));
-        }
+    ) -> Result<Option<Directory>, DiskError> {
         let mut bytes = Vec::new();
         let mut blocks = 0;
         while let Some(block) = self.block(volume, blocks, account).await? {
             bytes.extend_from_slice(&block);
             blocks += 1;
             if let Ok((stretches, _)) = codec::decode_start(&bytes) {
-                let directory = Some(Arc::new(Directory { stretches, blocks }));
-                let mut volumes = self.volumes.lock();
-                volumes
-                    .entry(volume)
-                    .and_modify(|it| it.clone_from(&directory));
-                return Ok(directory);
+                return Ok(Some(Directory { stretches, blocks }));
             }
         }
         Ok(None)
@@ -176,35 +211,46 @@ impl NewsIndex {
         if !debt.is_zero() {
             self.host.sleep(debt).await;
         }
-        account.charge(OPENING_BYTES + BLOCK_BYTES);
-        let _turn = self.turn.lock().await;
+        let _turn = self.take_turn(volume).await;
         if !self.has(volume) {
             return Ok(None);
         }
+        if let Some(block) = self.cache.lock().blocks.get(&(volume, number)) {
+            account.charge(CACHED_BYTES);
+            return Ok(Some(block.clone()));
+        }
+        account.charge(OPENING_BYTES + BLOCK_BYTES);
         let name = self.journal(volume);
-        let block = self
+        let reading = self
             .host
             .read_finished_record(&name, BLOCK_BYTES, number as u32);
-        Ok(block.await?.map(|(bytes, _)| bytes))
+        let Some((block, _)) = reading.await? else {
+            return Ok(None);
+        };
+        // A slice would keep all the pages that were read.
+        let block = Bytes::copy_from_slice(&block);
+        self.cache.lock().insert((volume, number), block.clone());
+        Ok(Some(block))
     }
 
     async fn write(&self, volume: u64, all: BTreeMap<Party, OwnNews>) -> Result<(), DiskError> {
         let bytes = self.host.compute(move || encode(all)).await;
         // Its removal may be under way.
-        drop(self.turn.lock().await);
+        drop(self.take_turn(volume).await);
         let (mut journal, _) = self.host.open_journal(&self.journal(volume)).await?;
         for start in (0..bytes.len()).step_by(BLOCK_BYTES) {
             journal.append(bytes.slice(start..bytes.len().min(start + BLOCK_BYTES)));
         }
         journal.sync().await?;
         drop(journal);
-        self.volumes.lock().insert(volume, None);
+        self.volumes.lock().insert(volume);
         Ok(())
     }
 
     async fn remove(&self, volume: u64) -> Result<(), DiskError> {
-        let _turn = self.turn.lock().await;
-        if self.volumes.lock().remove(&volume).is_some() {
+        let _turn = self.take_turn(volume).await;
+        if self.volumes.lock().remove(&volume) {
+            self.cache.lock().blocks.retain(|(of, _), _| *of != volume);
             self.host.destroy_journal(&self.journal(volume)).await?;
         }
         Ok(())
@@ -248,7 +294,7 @@ pub(crate) async fn keep(records: Arc<Records>) -> Result<(), DiskError> {
         while records.retention.is_some()
             && index.volumes.lock().len() > VOLUMES_BESIDE_A_COLD_STORE
         {
-            let oldest = index.volumes.lock().keys().next().copied();
+            let oldest = index.volumes.lock().first().copied();
             index.remove(oldest.unwrap_or_default()).await?;
         }
         records.archive.until_more_are_stored(stored).await;
@@ -362,6 +408,7 @@ mod tests {
             let host = world.machine("worker").boot();
             drop(filled(&host).await);
             let index = NewsIndex::open(&host, 0, 0).await.unwrap();
+            index.news(3, &asker(0)).await.unwrap();
             for number in (0..700).chain(9_990..10_003) {
                 let asker = asker(number);
                 assert_eq!(index.news(3, &asker).await.unwrap(), Some(news_of(number)));

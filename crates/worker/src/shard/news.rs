@@ -22,11 +22,12 @@ impl ShardServer {
         let server = self.clone();
         let telling = async move {
             let _room = room;
-            let mut reader = NewsReader::new(&server.records, account.clone());
+            let rounds = &question.rounds[..question.rounds.len().min(NewsQuestion::ROUNDS_MAX)];
+            let mut reader = NewsReader::new(&server.records, account.clone(), rounds);
             let mut all = Vec::new();
             let mut lost = Vec::new();
             let mut bytes = 0;
-            for &round in question.rounds.iter().take(NewsQuestion::ROUNDS_MAX) {
+            for &round in rounds {
                 let mut news = News::default();
                 if server.records.is_lost(server.first_window(round)) {
                     lost.push(round);
