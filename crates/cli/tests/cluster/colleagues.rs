@@ -162,8 +162,10 @@ fn a_token_gives_only_what_it_was_made_for() {
     drop(running);
     fs::write(&key, own_key).unwrap();
     let mut files = files_in(home.path());
+    // The page's script has that word too.
     files.retain(|it| {
-        fs::read(it).is_ok_and(|it| String::from_utf8_lossy(&it).contains("read_only"))
+        let has_word = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).contains("read_only");
+        is_of_tokens(it) && fs::read(it).is_ok_and(has_word)
     });
     crate::agent::edit(&files[0], r#""read_only":true"#, r#""read_only":null"#);
     let refusal = bulkhead("agent {}", &[&agent.home]).fails();
