@@ -100,7 +100,7 @@ pub enum Fate {
     Saved,
     /// It will never count.
     Refused(Refusal),
-    /// The operators had forgotten its window before they were asked. The public record has the
+    /// The operators had forgotten its window before they were asked. The record has the
     /// answer.
     Forgotten,
     /// A quorum has signed for it, but another process of the party has taken higher versions. Where

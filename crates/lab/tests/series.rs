@@ -1,7 +1,7 @@
 //! Honest bidders and cheaters replace their own sheets.
 //!
 //! Every staged run checks that no saved sheet is lost, that the results are the central program's on the sheets
-//! that are not replaced, and that the public record passes the audit.
+//! that are not replaced, and that the record passes the audit.
 
 use bulkhead_lab::{
     cheaters::bidders::Trick,

@@ -1,4 +1,4 @@
-//! Fetches the public record as an outsider would, and believes only what verifies.
+//! Fetches the record as an outsider would, and believes only what verifies.
 
 use super::exchange::Exchange;
 use anyhow::{Context, Result};

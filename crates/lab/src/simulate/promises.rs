@@ -1,4 +1,4 @@
-//! The promises, held against what the bidders saw and against the public record, once all is over.
+//! The promises, held against what the bidders saw and against the record, once all is over.
 //!
 //! Those that can be seen to break at once are in `wiretap` and `history`.
 

@@ -34,20 +34,28 @@ impl Session<'_> {
         let mut reader = self.results_from(offering, false);
         let results = self.patiently(reader.next()).await?;
         results.check_not_lost()?;
-        let party = self.program(round).await?.party;
+        let program = self.program(round).await?;
+        let is_private = program
+            .outputs
+            .iter()
+            .any(|it| it.name == OFFERED && !it.public);
+        let party = program.party;
         // If the command is cut short, nobody can tell which round its user last saw.
         for shown in [Shown::Offers, Shown::Auctions] {
             self.forget(shown)?;
         }
         for result in &results.auctions {
             let outputs = [&result["private"], &result["public"]];
-            let Some(offered) = outputs.iter().find_map(|it| it[OFFERED].as_str()) else {
-                continue;
+            let offered = match outputs.iter().find_map(|it| it.get(OFFERED)) {
+                Some(offered) if !offered.is_null() => offered.as_str(),
+                // A rival is not told to whom it is offered, or whether, and may stand by.
+                None if is_private && result["guilty"].is_null() => None,
+                _ => continue,
             };
             let mut line = json!({
                 "round": round,
                 "auction": result["auction"],
-                "to_you": offered == party,
+                "to_you": offered == Some(&party),
                 "offered": offered,
                 "parameters": result["parameters"],
             });
