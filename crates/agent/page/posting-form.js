@@ -38,7 +38,7 @@ function following(reference) {
 }
 
 /**
- * What to ask before a load's reference is posted again, and the answer that goes on. Nothing if it went unsold.
+ * What to ask before a load's reference is posted again, and the answer that goes on. Nothing if it was refused.
  * @param {Load} load
  */
 function questionAbout(load) {
@@ -47,6 +47,7 @@ function questionAbout(load) {
   if (isLive(load)) return ["Replace what you have posted?", "Replace"];
   if (["awarded", "ran", "unknown"].includes(load.state))
     return ["This has been awarded already, or may have been. Let it be awarded a second time?", "Tender it again"];
+  if (load.state === "expired") return ["This load has expired. Does it still need a truck?", "Post it again"];
   return null;
 }
 

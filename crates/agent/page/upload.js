@@ -100,7 +100,7 @@ export class Upload {
     const what = span ? "Your upload of loads" : `Your upload to round ${round}`;
     const change = { what, outcome, method: "POST", path, body: file };
     // What the agent doubts is asked about after the preview.
-    const reading = await send({ ...change, query: span ? { ...span, unusual: true, dry_run: true } : { revive: true, dry_run: true } });
+    const reading = await send({ ...change, query: span ? { ...span, unusual: true, replace: true, dry_run: true } : { revive: true, dry_run: true } });
     if (!reading) return;
     if (!span && round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
     const review = this.#options.review(reading.rows);

@@ -67,8 +67,11 @@ struct Options {
     /// A load runs in no round that is due to close after this time.
     #[param(format = DateTime)]
     expires: Option<String>,
-    /// The ids of awarded or cancelled loads whose references are to be tendered again, with commas between them.
+    /// The ids of ended loads whose references are to be tendered again, with commas between them.
     again: Option<String>,
+    /// Let a row of a `POST` replace a live load that has other details or terms.
+    #[serde(default)]
+    replace: bool,
     /// Take dates that are past and amounts of zero.
     #[serde(default)]
     unusual: bool,
@@ -177,6 +180,7 @@ impl Options {
             again: again.map_err(|_| Problem::invalid(advice))?,
             is_unusual: self.unusual,
             is_single,
+            may_replace: self.replace,
         };
         Ok((span, intent))
     }
@@ -333,8 +337,8 @@ async fn signed_rows(
 /// Post, change or cancel many loads
 ///
 /// A CSV file has the columns `reference`, the parameters that a poster chooses, and perhaps `withdraw` and those of the
-/// poster's own inputs, such as `terms.reserve`. If any row is wrong, none is sent. A row replaces the live load of its
-/// reference, and is passed over if that load is awarded or cancelled. So it is safe to send a file again.
+/// poster's own inputs, such as `terms.reserve`. If any row is wrong, none is sent. A row changes the live load of its
+/// reference only with `replace`, and is passed over if that load has ended. So it is safe to send a file again.
 #[utoipa::path(post, path = "/v1/loads", params(Options, Naming), responses(PostingAnswer),
     request_body(content((Vec<NewLoad> = "application/json"), (String = "text/csv"))))]
 async fn post_loads(

@@ -96,6 +96,7 @@ impl Bidder {
     ) -> Result<BidStatus, Problem> {
         let mut intent = Intent {
             is_unusual: true,
+            may_replace: true,
             ..Intent::default()
         };
         let mut rows = Vec::new();

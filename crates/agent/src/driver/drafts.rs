@@ -21,6 +21,7 @@ use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    ops::Range,
 };
 
 impl Bidder {
@@ -49,6 +50,65 @@ impl Bidder {
         Ok(postings)
     }
 
+    /// The rounds for which the party may have sent postings. Two were open at the migration.
+    fn rounds_of_postings(&self) -> Range<u64> {
+        let is_migrated = self.client.welcome().genesis.migration.is_some();
+        let end = self.first_round_of_loads() + OPEN_ROUNDS + 1;
+        1..if is_migrated && self.may_post() {
+            end
+        } else {
+            1
+        }
+    }
+
+    /// Takes in what the party has posted and cancelled for a round, but for what is still running. Gives what it has posted.
+    pub(super) async fn note_postings(
+        &self,
+        round: u64,
+        running: &BTreeSet<Reference>,
+        is_unasked: bool,
+    ) -> Result<BTreeSet<Reference>> {
+        if !self.rounds_of_postings().contains(&round) {
+            return Ok(BTreeSet::new());
+        }
+        if !is_unasked {
+            self.client.catch_up(round - 1).await?;
+        }
+        let postings = self.postings_for(round).await?;
+        let cancelled = |reference: &Reference| Load {
+            state: LoadState::Cancelled,
+            ended_in: Some(round),
+            ..Load::new(
+                reference.clone(),
+                self.description.deployment.clone(),
+                Value::Null,
+                Span::default(),
+            )
+        };
+        let posted = postings.references();
+        self.take_ends(
+            postings
+                .cancelled()
+                .difference(running)
+                .map(cancelled)
+                .collect(),
+        )
+        .await?;
+        self.take_posted(posted.iter()).await?;
+        Ok(posted)
+    }
+
+    async fn take_posted(&self, references: impl Iterator<Item = &Reference>) -> Result<()> {
+        let draft = |state: &State| {
+            let known = &state.market.loads.posted_earlier;
+            let new = Vec::from_iter(references.filter(|it| !known.contains(it)).cloned());
+            Ok(Vec::from_iter(
+                (!new.is_empty()).then_some(Change::PostedEarlier(new)),
+            ))
+        };
+        self.store.change(draft).await
+    }
+
     /// Gives a stage's events their postings' references, and ends the postings that they award. No news tells of that.
     pub(super) async fn end_postings(&self, results: &Results, events: &mut [Event]) -> Result<()> {
         let round = results.round;
@@ -74,7 +134,6 @@ impl Bidder {
                 .take_ends(Vec::from_iter(references.into_iter().map(unknown)))
                 .await;
         }
-        self.client.catch_up(round - 1).await?;
         let pairing = self.postings_for(round).await?.pair_with(&results.auctions);
         for award in events.iter_mut().filter_map(Event::subject_mut) {
             award.reference = pairing.reference_of(award);
@@ -99,9 +158,10 @@ impl Bidder {
     /// Waits until the rounds from before loads are read, but for one that is still under way. Gives its postings.
     async fn running_postings(&self) -> Result<BTreeSet<Reference>> {
         let end = self.first_round_of_loads();
+        let posted_for = self.rounds_of_postings();
         let unread = loop {
             let awaited = *self.awaited.borrow();
-            let read = 0..awaited.round.min(end);
+            let read = 0..awaited.round.min(posted_for.end);
             let is_read = self
                 .store
                 .state()
@@ -110,14 +170,15 @@ impl Bidder {
                 .missing(Feed::Awards, read)
                 .is_empty();
             if is_read && awaited >= self.joined.min(self.window(end, 0)) {
-                break awaited.round.max(1)..end;
+                break awaited.round.max(1)..posted_for.end;
             }
             self.host.sleep(timing::BACKOFF_MIN).await;
         };
         let mut running = BTreeSet::new();
         for round in unread {
-            self.client.catch_up(round - 1).await?;
-            running.extend(self.postings_for(round).await?.references());
+            let is_unasked = !self.client.is_in_touch() && round >= end;
+            let posted = self.note_postings(round, &running, is_unasked).await?;
+            running.extend(posted.into_iter().filter(|_| round < end));
         }
         Ok(running)
     }
@@ -151,6 +212,15 @@ impl Bidder {
             let loads = Vec::from_iter(references.iter().filter_map(find));
             let live = loads.iter().filter(|it| it.state.is_live());
             note(&other, live.map(|it| it.reference.clone()).collect());
+            let is_used = |it: &&Reference| {
+                let loads = &other.store.state().market.loads;
+                loads.posted_earlier.contains(it)
+                    || loads
+                        .get(it, &unlisted)
+                        .is_some_and(|it| it.state == LoadState::Expired)
+            };
+            let used = Vec::from_iter(references.iter().filter(is_used));
+            self.take_posted(used.into_iter()).await?;
             self.take_ends(loads).await?;
         }
         Ok(running)
@@ -216,8 +286,15 @@ impl Bidder {
                 let free = free.filter_map(|it| self.store.state().market.loads.get(it, &unlisted));
                 let state = LoadState::Cancelled;
                 let free = free.filter(|it| it.state == LoadState::Draft);
-                self.take_ends(free.map(|it| Load { state, ..it }).collect())
-                    .await?;
+                self.take_ends(
+                    free.map(|it| Load {
+                        state,
+                        ended_in: Some(u64::MAX),
+                        ..it
+                    })
+                    .collect(),
+                )
+                .await?;
             }
             self.host.sleep(timing::RESEND_MAX).await;
         }

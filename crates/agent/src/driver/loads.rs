@@ -30,7 +30,7 @@ pub struct Posted {
     pub sent: Sent,
     /// How many of its references had no live load.
     new: usize,
-    /// The references that were passed over, since their loads are awarded or cancelled.
+    /// The references that were passed over, since their loads have ended.
     #[schema(value_type = Vec<String>)]
     ended: Vec<Reference>,
 }
@@ -208,10 +208,14 @@ impl Bidder {
         }
         self.check_earlier_runs(request).await?;
         let unlisted = self.unlisted_rows().await?;
+        let guarded = request.guarded(&self.store.state().market.loads, &unlisted);
+        let references = guarded.iter().map(|it| it.reference.clone());
+        let terms = references.zip(self.terms_of(&guarded).await?).collect();
         let now = self.client.exchange_time();
         let plan = request.plan(
             &self.store.state().market.loads,
             &unlisted,
+            &terms,
             self.interface(),
             now,
         );
@@ -270,6 +274,7 @@ impl Bidder {
         }
         let intent = Intent {
             is_unusual: true,
+            may_replace: true,
             ..Intent::default()
         };
         let rows = vec![(0, Ok(load.row_with(inputs.clone())))];

@@ -113,7 +113,6 @@ pub struct AgentContext {
     bids_revision: Arc<AtomicU64>,
     wanted: watch::Sender<Wanted>,
     last_page: Mutex<Option<DecodedPage>>,
-    known_terms: Mutex<terms::KnownTerms>,
     /// Held while a second client runs, since two for one market would open the same journals.
     other_market: tokio::sync::Mutex<()>,
 }
@@ -160,6 +159,7 @@ pub struct Membership {
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
     signing: RwLock<()>,
     listed_profiles: ListedProfiles,
+    known_terms: Mutex<terms::KnownTerms>,
 }
 
 impl Deref for Bidder {
@@ -219,7 +219,6 @@ impl AgentContext {
             bids_revision: Arc::default(),
             wanted: watch::Sender::new(Wanted::NOTHING),
             last_page: Mutex::default(),
-            known_terms: Mutex::default(),
             could_start: OnceLock::new(),
             other_market: Default::default(),
             webhook_failure: Mutex::default(),
@@ -400,6 +399,7 @@ impl AgentContext {
             empty_results: Mutex::default(),
             signing: RwLock::default(),
             listed_profiles: ListedProfiles::default(),
+            known_terms: Mutex::default(),
         });
         membership.under(client, joined.round).await
     }

@@ -231,6 +231,10 @@ impl Bidder {
             };
             (told.as_lost(), told.events())
         };
+        if stage == 0 {
+            self.note_postings(round, &BTreeSet::new(), results.is_lost())
+                .await?;
+        }
         self.end_postings(offers.as_ref().unwrap_or(results), &mut events)
             .await?;
         let ids = ids_through(round, stage, self.stages());

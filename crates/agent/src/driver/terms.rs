@@ -48,10 +48,15 @@ struct Reader<'a> {
 impl AgentContext {
     /// Those of each load, as they now stand.
     pub async fn terms_of(&self, loads: &[Load]) -> Result<Vec<Terms>, Problem> {
-        let bidder = self.poster().await?;
-        let unlisted = bidder.last_unlisted_offers().await?;
+        Ok(self.poster().await?.terms_of(loads).await?)
+    }
+}
+
+impl Bidder {
+    pub(super) async fn terms_of(&self, loads: &[Load]) -> Result<Vec<Terms>> {
+        let unlisted = self.last_unlisted_offers().await?;
         let mut reader = Reader {
-            bidder: &bidder,
+            bidder: self,
             rows: BTreeMap::new(),
             amendments: BTreeMap::new(),
         };
@@ -64,7 +69,7 @@ impl AgentContext {
                 (None, Some(signed)) if load.state.is_live() => {
                     reader.as_posted(&load.reference, signed).await?
                 }
-                (None, _) => bidder.unknown_terms(),
+                (None, _) => self.unknown_terms(),
             };
             all.push(terms);
         }

@@ -11,6 +11,8 @@ use bulkhead_protocol::load::Reference;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 
+const TRANSFER_VERSION: u64 = u64::MAX;
+
 /// What a party has signed for one round, and the operators have not refused.
 #[derive(Default)]
 pub struct Postings {
@@ -36,6 +38,17 @@ impl Postings {
     pub fn references(&self) -> BTreeSet<Reference> {
         let posted = self.rows.iter().filter(|(_, it)| it.is_some());
         posted.map(|((it, _), _)| Reference::from(*it)).collect()
+    }
+
+    /// Those whose last row is a withdrawal. One with the highest version only moved a load to a later version of the rule.
+    pub fn cancelled(&self) -> BTreeSet<Reference> {
+        let rows = self
+            .rows
+            .iter()
+            .filter(|((_, version), _)| *version < TRANSFER_VERSION);
+        let last = BTreeMap::from_iter(rows.map(|((reference, _), it)| (*reference, it)));
+        let withdrawn = last.into_iter().filter(|(_, it)| it.is_none());
+        withdrawn.map(|(reference, _)| reference.into()).collect()
     }
 
     pub fn pair_with(&self, results: &[AuctionResult]) -> Pairing {

@@ -80,6 +80,8 @@ pub struct Intent {
     pub is_unusual: bool,
     /// The request is about one load alone. To post that undoes a cancellation that is not listed yet.
     pub is_single: bool,
+    /// A row may change a live load. Otherwise a file that is sent again would undo whatever was changed since.
+    pub may_replace: bool,
 }
 
 pub struct Request {
@@ -232,10 +234,18 @@ impl Row {
         Ok(read)
     }
 
-    /// A load that is known only by its award has its poster among them too.
+    /// As far as this folder can read them.
+    fn differs_from(&self, terms: &Map<String, Value>) -> bool {
+        let is_kept =
+            |(name, term): (&String, &Value)| term.is_null() || self.inputs.get(name) == Some(term);
+        !terms.iter().all(is_kept) || !self.inputs.keys().all(|it| terms.contains_key(it))
+    }
+
+    /// A load that is known only by its award has its poster among them too, and an old one may have none.
     fn has_parameters_of(&self, load: &Load) -> bool {
         let own = self.parameters.as_ref().and_then(Value::as_object);
-        own.is_some_and(|own| own.iter().all(|(name, it)| load.parameters[name] == *it))
+        let has = |(name, value): (&String, &Value)| load.parameters[name] == *value;
+        load.parameters.is_null() || own.is_some_and(|own| own.iter().all(has))
     }
 
     fn complaint(&self, error: String) -> Complaint {
@@ -317,11 +327,32 @@ impl Request {
         cancelling.map(|it| &it.reference).collect()
     }
 
+    /// The live loads that it may replace only with their like.
+    pub fn guarded(&self, loads: &Loads, unlisted: &UnlistedRows) -> Vec<Load> {
+        let Intent {
+            again,
+            is_single,
+            may_replace,
+            ..
+        } = &self.intent;
+        let posting = self
+            .rows
+            .iter()
+            .filter(|it| it.parameters.is_some() && !is_single && !may_replace);
+        let known = posting.filter_map(|it| loads.get(&it.reference, unlisted));
+        let is_named = |load: &Load| load.id.is_some_and(|id| again.contains(&id));
+        known
+            .filter(|it| it.state.is_live() && !is_named(it))
+            .collect()
+    }
+
     /// A row for a live load is signed even if nothing in it is new, since nobody may learn whether its terms are.
+    /// `terms` has those of each load that is [guarded](Self::guarded), with null for what another folder has sealed.
     pub fn plan(
         &self,
         loads: &Loads,
         unlisted: &UnlistedRows,
+        terms: &BTreeMap<Reference, Map<String, Value>>,
         interface: &Interface,
         now: Time,
     ) -> Result<Plan, Problem> {
@@ -331,6 +362,8 @@ impl Request {
         };
         let mut wrong = Vec::new();
         let mut odd = Vec::new();
+        let mut changed = Vec::new();
+        let mut unseen = 0;
         let yesterday = yesterday(now);
         for row in &self.rows {
             if row.parameters.is_none() {
@@ -349,7 +382,20 @@ impl Request {
                 let is_undone = self.intent.is_single && load.state.is_live();
                 match load.effect_of_posting(&self.intent.again) {
                     Effect::New => plan.new += 1,
-                    Effect::Replaces => {}
+                    Effect::Replaces => match terms.get(&row.reference) {
+                        Some(terms) if !row.has_parameters_of(&load) || row.differs_from(terms) => {
+                            let reason = format!(
+                                "load {} is live with other details or terms",
+                                row.reference
+                            );
+                            changed.push(row.complaint(reason));
+                        }
+                        Some(terms) if terms.values().any(Value::is_null) && !load.pending => {
+                            unseen += 1;
+                            continue;
+                        }
+                        _ => {}
+                    },
                     Effect::TendersAgain(_) if is_undone => {}
                     Effect::TendersAgain(reason) if self.intent.is_single => {
                         return Err(Problem::new(
@@ -368,6 +414,21 @@ impl Request {
                         )));
                     }
                 }
+            } else if loads.posted_earlier.contains(&row.reference)
+                && !self.intent.again.contains(&0)
+            {
+                let reason = format!(
+                    "load {} has run before the upgrade; to tender it again, give `again=0`",
+                    row.reference
+                );
+                if self.intent.is_single {
+                    return Err(Problem::new(
+                        Kind::Conflict,
+                        format!("nothing was sent: {reason}"),
+                    ));
+                }
+                plan.pass_over(row, reason);
+                continue;
             } else {
                 plan.new += 1;
             }
@@ -386,6 +447,15 @@ impl Request {
         }
         if !wrong.is_empty() {
             return Err(Problem::in_rows("load", wrong));
+        }
+        if !changed.is_empty() {
+            let reason = "nothing was sent, because it would change a live load";
+            return Err(Problem::in_doubt(reason, [Doubt::Replace].into(), changed));
+        }
+        if unseen > 0 {
+            plan.notes.push(format!(
+                "{unseen} of its loads are live with terms that another folder has sealed, and stay as they are; to replace them, give `replace=true`"
+            ));
         }
         if !odd.is_empty() && !self.intent.is_unusual {
             let reason = "nothing was sent, because a load may be a slip";

@@ -111,6 +111,8 @@ pub enum LoadState {
 pub struct Draft {
     pub load: Load,
     pub inputs: Map<String, Value>,
+    /// The first round for which another device may have cancelled it without that release knowing.
+    pub unread_round: u64,
 }
 
 /// What the party has signed under one reference since the last listing.
@@ -154,6 +156,8 @@ pub struct Loads {
     /// The ids and references of those that have ended and still have their parameters, the earliest first.
     whole: VecDeque<(Option<u64>, Reference)>,
     pub drafts: BTreeMap<Reference, Draft>,
+    /// The references that an earlier release has posted. Another device may have one as a draft, so no list shows them.
+    pub posted_earlier: BTreeSet<Reference>,
 }
 
 /// What posting a reference would do.
@@ -289,7 +293,8 @@ impl Load {
                 "is being cancelled"
             }
             LoadState::Waiting | LoadState::Open => return Effect::Replaces,
-            LoadState::Draft | LoadState::Expired | LoadState::Refused => return Effect::New,
+            LoadState::Draft | LoadState::Refused => return Effect::New,
+            LoadState::Expired => "has expired",
             LoadState::Awarded => "has been awarded",
             LoadState::Cancelled => "has been cancelled",
             LoadState::Ran | LoadState::Unknown => "may have been awarded",
@@ -401,7 +406,9 @@ impl Loads {
         self.references.extend(load.id.zip(Some(reference.clone())));
         // A row that is refused changes nothing. Above all, it must not hide the award for which it was refused.
         let before = self.latest.get(&reference);
-        if load.state == LoadState::Refused && before.is_some_and(|it| !it.state.is_unsold()) {
+        if load.state == LoadState::Refused
+            && before.is_some_and(|it| it.state != LoadState::Refused)
+        {
             return;
         }
         // A single run may be the last posting that the earlier release made of a draft.
@@ -476,7 +483,15 @@ impl Loads {
     /// What this market is to show of an end that came before its loads, or in another market. `None` if it knows
     /// as much already, or has had a load under that reference since.
     pub fn ended_elsewhere(&self, ended: &Load) -> Option<Load> {
-        let draft = self.drafts.get(&ended.reference).map(|it| &it.load);
+        let draft = self.drafts.get(&ended.reference);
+        // The owner may have added it since, under this version or a later one.
+        let is_older = |draft: &Draft| {
+            draft.load.deployment != ended.deployment || ended.ended_in < Some(draft.unread_round)
+        };
+        if ended.state == LoadState::Cancelled && draft.is_some_and(is_older) {
+            return None;
+        }
+        let draft = draft.map(|it| &it.load);
         let is_as_good = |known: &Load| {
             let is_later = match known.state {
                 LoadState::Refused => false,

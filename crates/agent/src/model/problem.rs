@@ -48,6 +48,8 @@ pub enum Kind {
 pub enum Doubt {
     /// It would bring back a bid that was withdrawn.
     Revive,
+    /// It would replace a live load that has other details or terms.
+    Replace,
     /// A load has a date in the past or an amount of zero.
     Unusual,
     /// A standing bid matches no auction that is open, so its price has not been seen in use.
@@ -59,6 +61,7 @@ impl Doubt {
     pub fn name(self) -> &'static str {
         match self {
             Self::Revive => "revive",
+            Self::Replace => "replace",
             Self::Unusual => "unusual",
             Self::Unmatched => "unmatched",
         }

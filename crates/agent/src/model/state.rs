@@ -87,6 +87,8 @@ pub enum Change {
     DraftsPosted(Vec<Reference>),
     /// These drafts and postings have come to ends that are in none of this market's news.
     EndedElsewhere(Vec<Load>),
+    /// An earlier release has posted these.
+    PostedEarlier(Vec<Reference>),
     /// With the other market's name.
     Copied(String, Copied),
     /// With the first round of their version.
@@ -160,6 +162,7 @@ impl State {
                 }
             }
             Change::EndedElsewhere(loads) => loads.into_iter().for_each(|it| market.loads.put(it)),
+            Change::PostedEarlier(references) => market.loads.posted_earlier.extend(references),
             Change::Copied(name, copied) => drop(market.other_versions.insert(name, copied)),
             Change::Standing(version, all) => {
                 market.orders.entry(version).or_default().standing = all

@@ -119,7 +119,7 @@ fn a_file_that_is_sent_again_while_its_loads_are_in_auction_or_afterwards_gets_n
             let again = other.must("POST", path, FILE.into()).await;
             assert_eq!(
                 (&again["ended"], &again["saved"]),
-                (&json!(["PO-4711"]), &json!(1))
+                (&json!(["PO-4711"]), &json!(0))
             );
         }
         assert_eq!(carrier.list("awards").await.len(), 1);
@@ -132,6 +132,49 @@ fn a_file_that_is_sent_again_while_its_loads_are_in_auction_or_afterwards_gets_n
         let other_freight = FILE.replace("320", "321");
         let (status, refusal) = shipper.ask("POST", path, other_freight.into()).await;
         assert_eq!((status, &refusal["rows"][0]["row"]), (422, &json!(2)));
+    });
+}
+
+#[test]
+fn an_old_file_neither_undoes_a_change_nor_tenders_a_load_that_has_expired() {
+    in_market(1, Setup::default(), async |mut market| {
+        let shipper = market.folder(SHIPPER, "office").await;
+        let carrier = market.folder(CARRIER, "cab").await;
+        let send = async |options: &str| {
+            shipper
+                .ask("POST", &format!("loads?{options}"), FILE.into())
+                .await
+        };
+        assert_eq!(send("last_round=3").await.0, 200);
+        market.close(1).await;
+        shipper
+            .must("PUT", "loads/PO-4711/terms", body(0, 400)["inputs"].clone())
+            .await;
+        shipper
+            .must("PUT", "loads/0071?last_round=3", body(91, 100))
+            .await;
+        for _ in 0..2 {
+            let (status, refusal) = send("last_round=3").await;
+            assert_eq!((status, &refusal["confirm"]), (409, &json!(["replace"])));
+            assert_eq!(refusal["rows"].as_array().unwrap().len(), 2);
+            // It cannot read the office's terms, and must leave them.
+            let laptop = market.folder(SHIPPER, "laptop").await;
+            let first = FILE.replace("0071,90,100,24\n", "");
+            assert_eq!(
+                laptop
+                    .must("POST", "loads?last_round=3", first.into())
+                    .await["saved"],
+                0
+            );
+            market.bid(&carrier, offer_of(500)).await;
+            market.close(1).await;
+        }
+        assert_eq!(send("last_round=4&replace=true").await.1["saved"], 2);
+        market.close(2).await;
+        assert_eq!(shipper.get("loads").await["counts"], json!({"expired": 2}));
+        assert_eq!(send("").await.1["ended"], json!(["PO-4711", "0071"]));
+        let again = format!("again={}", shipper.get("loads/0071").await["id"]);
+        assert_eq!(send(&again).await.1["saved"], 1);
     });
 }
 

@@ -90,13 +90,16 @@ struct AddOptions {
     /// The rounds from one auction of a load to its next [default: as many as fill a minute]
     #[arg(long, value_name = "ROUNDS")]
     every: Option<u32>,
-    /// Tender these awarded or cancelled loads once more, by their ids, as in 12,40
+    /// Tender these ended loads once more, by their ids, as in 12,40
     #[arg(long, value_name = "IDS")]
     again: Option<String>,
     /// Nothing needs these any more
     #[arg(long, hide = true, alias = "unrecorded", action = clap::ArgAction::Count)]
     #[serde(skip)]
     repost: u8,
+    /// Replace live loads that have other details or terms
+    #[arg(long)]
+    replace: bool,
     /// Take dates that are past and amounts of zero
     #[arg(long)]
     unusual: bool,

@@ -89,6 +89,10 @@ pub(super) async fn import(
 ) -> Result<Loads> {
     let mut ended = ended_postings(old, told).await?;
     let mut loads = Loads::default();
+    let unsold = ended.extract_if(.., |_, load| load.state == LoadState::Expired);
+    loads
+        .posted_earlier
+        .extend(unsold.map(|(reference, _)| reference));
     for entry in entries.values() {
         let load = convert(entry.load.clone())?;
         let reference = load.reference.clone();
@@ -110,7 +114,12 @@ pub(super) async fn import(
         } else if entry.is_of(archive) || archives.iter().any(is_left) {
             ended.remove(&reference);
             let inputs = entry.inputs.clone();
-            let mut draft = Draft { load, inputs };
+            let unread_round = entry.load["unread_round"].as_u64().unwrap_or(0);
+            let mut draft = Draft {
+                load,
+                inputs,
+                unread_round,
+            };
             // Each version counted its own rounds.
             if !entry.is_of(archive) {
                 draft.load.span.first_round = None;
@@ -139,6 +148,7 @@ async fn ended_postings(
                     Some("awarded") => LoadState::Awarded,
                     Some("unknown") => LoadState::Unknown,
                     Some("cancelled") => LoadState::Cancelled,
+                    Some("transferred") => continue,
                     _ => LoadState::Expired,
                 };
                 let load = Load::new(
@@ -155,7 +165,6 @@ async fn ended_postings(
             }
         }
     }
-    ended.retain(|_, load| load.state != LoadState::Expired);
     let awards = told.iter().filter_map(|it| it.event.award());
     let awarded = awards.filter_map(Load::awarded_by);
     ended.extend(awarded.map(|it| (it.reference.clone(), it)));

@@ -60,31 +60,39 @@ pub struct Again {
     /// Post references that were cancelled
     #[arg(long)]
     revive: bool,
-    /// Post just these awarded or cancelled loads once more, by their ids, as in 12,40
-    #[arg(long, value_name = "IDS", conflicts_with_all = ["reaward", "revive"])]
+    /// Post just these ended loads once more, by their ids, as in 12,40
+    #[arg(long, value_name = "IDS", conflicts_with_all = ["reaward", "revive", "repost"])]
     again: Option<String>,
-    /// Nothing needs these any more
-    #[arg(long, hide = true, aliases = ["replace", "unrecorded"], action = clap::ArgAction::Count)]
-    repost: u8,
+    /// Post references whose loads have expired
+    #[arg(long)]
+    repost: bool,
+    /// Replace live loads that have other details or terms
+    #[arg(long)]
+    replace: bool,
+    /// Nothing needs this any more
+    #[arg(long, hide = true)]
+    unrecorded: bool,
 }
 
 #[derive(Serialize)]
 struct Query {
     first_round: Option<u64>,
     again: Option<String>,
+    replace: bool,
     unusual: bool,
 }
 
 impl Again {
     /// The ids of the ended loads that these rows may tender again. Any further id has no effect.
     async fn ids(&self, agent: &Agent<'_>, rows: &[u8]) -> Result<Option<String>> {
-        if !self.reaward && !self.revive {
+        if !self.reaward && !self.revive && !self.repost {
             return Ok(self.again.clone());
         }
         let text = String::from_utf8_lossy(rows);
         let is_meant = |load: &&Value| match load["state"].as_str() {
             Some("awarded" | "ran" | "unknown") => self.reaward,
             Some("cancelled") => self.revive,
+            Some("expired") => true,
             _ => false,
         };
         let is_named = |load: &&Value| {
@@ -138,6 +146,7 @@ impl Session<'_> {
         let query = Query {
             first_round: self.round,
             again: again.ids(agent, &rows).await?,
+            replace: again.replace,
             unusual,
         };
         let path = format!("/v1/loads?{}", serde_urlencoded::to_string(query)?);
@@ -176,7 +185,7 @@ impl Session<'_> {
         );
         ensure!(
             ended.is_empty(),
-            "nothing was sent for {ended}, which ended before. To post a reference again, add --reaward if it was awarded, or --revive if it was cancelled"
+            "nothing was sent for {ended}, which ended before. To post a reference again, add --reaward if it was awarded, --revive if it was cancelled, or --repost if it has expired"
         );
         Ok(())
     }

@@ -11,6 +11,7 @@ use crate::{
 use serde_json::{Value as Json, json};
 use std::{
     cell::OnceCell,
+    collections::BTreeMap,
     fs,
     io::{BufRead, BufReader, Write},
     net::TcpListener,
@@ -103,6 +104,31 @@ fn as_today(old: &mut Json) {
     }
 }
 
+/// No cell of these files is quoted. Ids have changed, and a live load is a draft or has only its last run.
+fn assert_has_rows(new: &str, old: &str) {
+    fn rows(file: &str) -> Vec<BTreeMap<&str, &str>> {
+        let mut lines = file
+            .trim_start_matches('\u{feff}')
+            .lines()
+            .map(|it| it.split(','));
+        let names = lines.next().unwrap();
+        lines
+            .map(|cells| names.clone().zip(cells).collect())
+            .collect()
+    }
+    let new_rows = rows(new);
+    for mut row in rows(old) {
+        let is_live = matches!(row.get("state"), Some(&"waiting" | &"open"));
+        let stays = |name: &str| {
+            name.starts_with("parameters") || ["reference", "deployment"].contains(&name)
+        };
+        row.retain(|name, _| *name != "id" && (!is_live || stays(name)));
+        let has_it =
+            |new: &BTreeMap<_, _>| row.iter().all(|(name, cell)| new.get(name) == Some(cell));
+        assert!(new_rows.iter().any(has_it), "{row:?} is not in {new}");
+    }
+}
+
 pub fn expected(site: &Site, name: &str) -> String {
     fs::read_to_string(site.path("../expected").join(name)).unwrap()
 }
@@ -132,7 +158,7 @@ pub fn assert_answers_as_before(site: &Site, name: &str, but: &[&str]) {
             continue;
         }
         if path.ends_with(".csv") {
-            assert!(agent.text(&path).lines().count() >= text.lines().count());
+            assert_has_rows(&agent.text(&path), &text);
             continue;
         }
         // A file of bids now names its round.
@@ -263,6 +289,29 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
         let again = r#"{"parameters": {"miles": 1}, "inputs": {"terms": {"reserve": 900, "max_transit": 48}}}"#;
         let (status, answer) = shipper.ask(&format!("PUT /v1/loads/{reference}"), again);
         assert_eq!(status, 409, "{answer}");
+    }
+    // Finding 2601. A folder that has seen none of it tenders none of them either.
+    let new = Agent::at(site.path("new"));
+    fs::create_dir(&new.home).unwrap();
+    for file in fs::read_dir(&shipper.home).unwrap().map(Result::unwrap) {
+        if file.file_type().unwrap().is_file() {
+            fs::copy(file.path(), new.home.join(file.file_name())).unwrap();
+        }
+    }
+    let _new = new.start();
+    for (reference, reason) in [
+        (202, "cancelled"),
+        (201, "has run before"),
+        (101, "awarded"),
+    ] {
+        let (status, answer) = new.ask(
+            &format!("PUT /v1/loads/{reference}"),
+            r#"{"parameters": {"miles": 1}}"#,
+        );
+        assert!(
+            status == 409 && answer.to_string().contains(reason),
+            "{answer}"
+        );
     }
     let results = [0, 4, 10].map(|it| {
         site.run(&format!("bidder buyer --round {it} results"))

@@ -93,7 +93,8 @@ fn wins_and_awards_under_the_earlier_version_are_told_once_and_none_is_tendered_
     for reference in [301, 302] {
         assert_refused(shipper, reference, "may be running under `lane`");
     }
-    assert_eq!(post(shipper, 201, "").0, 200);
+    assert_refused(shipper, 201, "has run before");
+    assert_eq!(post(shipper, 201, "?again=0").0, 200);
     shipper.until("/v1/loads/102", |it| it["state"] == "cancelled");
     assert_eq!(shipper.ask("POST /v1/loads/resume", "[501]").1["saved"], 1);
 
@@ -108,7 +109,7 @@ fn wins_and_awards_under_the_earlier_version_are_told_once_and_none_is_tendered_
     });
     shipper.until("/v1/loads/301", |it| it["state"] == "awarded");
     assert_refused(shipper, 301, "has been awarded");
-    assert_eq!(post(shipper, 302, "").0, 200);
+    assert_eq!(post(shipper, 302, "?again=0").0, 200);
     assert_eq!(post(shipper, 202, "?again=0").0, 200);
     mover.until("/v1/awards", |it| it[0]["round"] == 3);
 
@@ -155,7 +156,7 @@ fn a_new_folder_under_either_version_knows_what_was_awarded_before_the_migration
         for reference in [101, 202] {
             assert_refused(&shipper, reference, "has been awarded");
         }
-        assert_eq!(post(&shipper, 201, "?dry_run=true").0, 200);
+        assert_eq!(post(&shipper, 201, "?dry_run=true&again=0").0, 200);
     }
     let _running = shipper.start();
     let awards = shipper.until("/v1/awards", |_| true);
