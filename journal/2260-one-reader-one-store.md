@@ -44,7 +44,10 @@ The old flags `repost` and `reaward` said "whatever has happened, do it", so a r
 third time. `again=` names the id of the load that has ended. Once that has a successor, the same request does nothing.
 
 We thought of passing over an upload that equals the live load, so as to keep its id. But the operators would then see from the
-silence that the sealed terms had not changed. So a live load is always replaced.
+silence that the sealed terms had not changed. So a live load is replaced.
+
+At first any row replaced it, and an expired reference was free. A review showed that an old file then undid a later change, or tendered freight that had found a truck elsewhere. Both ask again, as they did in 4760f03e.
+A folder cannot compare terms that another has sealed, so it leaves such a load as it is, and says so.
 
 ## Old folders
 

@@ -40,4 +40,9 @@ The records keep the party's sheets, and format 12 listed one party's postings b
 If their numbers differ, each of those references becomes `unknown`. This replaced a table of the last four rounds and a guess by parameters.
 
 A poster reads all such rounds before it posts a reference that is not live. That is slow for a new folder in a market with a long past in format 12, and the answer is 503 meanwhile, as it was in 4760f03e.
-A new folder does not learn which references were only cancelled before the migration.
+
+At first only awards were read in this way. An independent test then had a load awarded that was cancelled before the migration (finding 2601). A poster now reads its sheets of each such round.
+A withdrawal counts as a cancellation, unless it only moved the load to a later version, or a draft was added after it. A reference that was merely posted takes `again=0`, and is in no list, since another device may hold it as a draft.
+A new folder reads the latest rounds first. So for a moment it can list as cancelled a load whose last auction, in an earlier round, has awarded it.
+
+The events of loads that an earlier release told are still each folder's own, with ids of their own (finding 2602).

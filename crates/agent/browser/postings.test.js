@@ -203,7 +203,7 @@ describe("a shipper's loads", { concurrency: 2 }, () => {
     await page.getByText("Load 500 is saved").waitFor({ state: "hidden" });
   });
 
-  test("a file of unsold loads runs again, and one beyond the quota is refused before its preview", async (context) => {
+  test("a file of expired loads does not run again, and one beyond the quota is refused before its preview", async (context) => {
     const { ask, see, button, upload, offerFile, open, admin, repeatUntil } = await shipper(context);
     await admin("limit", "freight", "shipper-0", "--postings", "2");
     await ask("loads", "POST", [postingOf(1)]);
@@ -217,6 +217,8 @@ describe("a shipper's loads", { concurrency: 2 }, () => {
     await repeatUntil.last().fill(UNTIL);
     await button("Post until they are awarded").waitFor();
     await upload([COLUMNS, rowOf(1)]);
+    await see("#posting .outcome", "It passed over 1 load that had ended: 1.");
+    await upload([COLUMNS, rowOf(2)]);
     await see("#posting .outcome", "with 1 new load");
   });
 

@@ -106,7 +106,9 @@ export class Upload {
     const review = this.#options.review(reading.rows);
     if (!(await this.#confirm(round, review, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
     const given = review.revived?.length ? { revive: true } : null;
-    const sent = await send({ ...change, query: span ?? { wait_ms: 0, ...given } });
+    // The preview has said so.
+    const replace = (reading.notes ?? []).some((/** @type {string} */ note) => note.includes("would replace"));
+    const sent = await send({ ...change, query: span ? { ...span, replace } : { wait_ms: 0, ...given } });
     if (!sent) return;
     const rows = reading.rows.length;
     if (!span) return fill(outcome, `${count(rows, noun)} signed for round ${round}. The table shows what is saved.`);

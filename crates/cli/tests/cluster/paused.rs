@@ -146,7 +146,7 @@ fn a_repeat_of_a_posting_from_an_outage_undoes_no_later_one() {
             json!([{"reference": reference, "parameters": {"miles": miles}, "inputs": inputs}]);
         let (status, sent) = shipper.ask_with(
             &format!(
-                "POST /v1/loads?wait_ms={}",
+                "POST /v1/loads?replace=true&wait_ms={}",
                 if name == "first" { 5_000 } else { 300_000 }
             ),
             &format!("\r\nIdempotency-Key: {name}"),

@@ -96,7 +96,10 @@ fn a_shipper_posts_changes_and_withdraws_by_the_command_line() {
         json!([sent[0]["round"], sent[0]["postings"], sent[0]["status"]]),
         json!([1, 4, "saved"])
     );
-    post_file("reference,miles\n8,201\n").succeeds();
+    assert_fails(post_file("reference,miles\n8,201\n"), "--replace");
+    post_file("reference,miles\n8,201\n")
+        .arg("--replace")
+        .succeeds();
     post_file("reference,withdraw,miles\n10,true,\n").succeeds();
     bidder(&cluster, "shipper-0", r#"post 7 {"miles":999} --round 1"#).succeeds();
 
@@ -352,7 +355,9 @@ fn an_agent_tells_the_fate_of_each_load_and_keeps_it() {
     );
 
     // The state that one poster left goes to the next.
-    assert_eq!(put(&agent, "3", 3), 200);
+    assert_eq!(put(&agent, "3", 3), 409);
+    let again = format!("3?again={}", agent.ask("GET /v1/loads/3", "").1["id"]);
+    assert_eq!(put(&agent, &again, 3), 200);
     drop(running);
     (0..8).for_each(|_| close(&cluster, "docks"));
 

@@ -201,7 +201,8 @@ fn a_market_goes_on_under_a_new_version_for_those_who_accept_it() {
     );
     assert_eq!(carrier.ask("GET /v1/standing-bids", ""), (200, json!([])));
     let posting = r#"[{"reference": 8, "parameters": {"weight": 9, "miles": 5}}]"#;
-    assert_eq!(shipper.ask("POST /v1/loads?last_round=4", posting).0, 200);
+    let request = format!("POST /v1/loads?last_round=4&again={}", end["data"]["id"]);
+    assert_eq!(shipper.ask(&request, posting).0, 200);
     market.pass("lane-2", 2);
 
     let bid = "PUT /v1/rounds/4/bids/asks/0/0";

@@ -146,7 +146,8 @@ impl Session<'_> {
         let query = Query {
             first_round: self.round,
             again: again.ids(agent, &rows).await?,
-            replace: again.replace,
+            // Only a file can be an old one.
+            replace: again.replace || file.is_none(),
             unusual,
         };
         let path = format!("/v1/loads?{}", serde_urlencoded::to_string(query)?);

@@ -331,7 +331,11 @@ fn a_load_whose_resting_terms_are_lost_is_not_awarded_without_them_and_the_marke
     let reason = &agent.ask("GET /v1/loads/1", "").1["reason"];
     assert!(reason.to_string().contains("lost its terms"), "{reason}");
 
-    assert_eq!(add_load(&agent, 1, "last_round=90").0, 200);
+    let again = format!(
+        "last_round=90&again={}",
+        agent.ask("GET /v1/loads/1", "").1["id"]
+    );
+    assert_eq!(add_load(&agent, 1, &again).0, 200);
     exchange.pass("lane", 3..5);
     bid(&exchange, 5, 0, 500);
     exchange.pass("lane", 5..6);
