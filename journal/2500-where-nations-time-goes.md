@@ -114,3 +114,40 @@ None of them matters. The clusters took 160 core-hours.
 
 ## The table again
 **The question, written first.** What is left once sheets are checked after they are read, winners take their losers along, and the crowd has its own stream? It takes the same machines, but for the liars'.
+
+It ran c8aaa54a on the same workload, with two dead, for 61 core-hours. **Every result was right, and the wait did not fall.** These VMs had older processors, and 11 to 13% of their time was stolen, against 4 to 9% before.
+So the two tables do not show what the changes gain in time. They do show the counts.
+
+| seconds after the close: half, 90% and the last of the machines | first round | second | third |
+| --- | --- | --- | --- |
+| sealed | 0.17, 0.28, 0.28 | 0.28, 0.38, 0.38 | 0.18, 0.28, 0.39 |
+| agreed on the bids | 0.37, 0.43, 0.79 | 0.48, 0.53, 0.57 | 0.49, 0.54, 0.73 |
+| computed | 3.33, 4.42, 4.45 | 3.28, 4.02, 4.05 | 3.32, 3.59, 3.62 |
+| workers have answered | 4.75, 4.86, 5.10 | 4.46, 4.87, 5.01 | 3.99, 4.35, 4.64 |
+| **parties have results** | 5.18, 5.45, **5.71** | 4.84, 5.30, **6.03** | 4.41, 4.78, **5.60** |
+| the limit: 6 hops and 38 exchanges | 1.32 | 1.32 | 1.32 |
+| a party's results: typical, slowest 1% | 4.97, 5.46 | 4.64, 5.45 | 4.18, 4.99 |
+| a bid's receipts: typical, slowest 1% | 0.23, 2.29 | 0.22, 1.20 | 0.22, 1.77 |
+| bids unsaved | 8,565 | 39,288 | 30,495 |
+| clearing, of the workers' cores: computing, other programs, stolen, idle | 24, 17, 13, 45% | 28, 17, 11, 45% | 27, 17, 11, 44% |
+| clearing: of the line, of the disk | 15, 0% | 14, 0% | 17, 0% |
+| stolen from the last shard's slowest VM | 44% | 44% | 44% |
+
+| a later round | before | now |
+| --- | --- | --- |
+| a worker's bytes after the close | 133 MB | 70 MB |
+| exchanges of the crowd's shard | 48 to 50 | 38, like the rest |
+| shards in which a stream waited for triples | 3 to 6 of 8 | none |
+| the best shard's clearing | 2.3 to 2.9 s | 1.9 to 2.0 s |
+| half of the workers had agreed | 0.23 to 0.33 s | **0.48 to 0.49 s** |
+| receipts, slowest 1% | 0.37 to 1.59 s | **1.20 to 1.77 s** |
+
+The unsaved bids were of seven players, and nine tenths of them of three. Those three were each the last player of a round, with most of their time stolen. They were due up to 2.5 s before the close.
+The players also lost 300 to 1,600 packets a second, against under ten before. We suspect their calls to the dead operators, whose VMs had one core this time. Whether the later agreement and receipts are the machines' or the new intake's is not known.
+
+## What stands in the way
+- **A slow machine among the only five.** In every round the last shard had a VM with 44% stolen, and it ended 0.3 to 1.1 s after the median. Only a spare that computes beside it could hide that.
+- **Hops.** 38 exchanges are now the limit, and the line is nearly idle. Declaring twice the rate takes 34 ([2501](2501-a-stream-for-a-crowd.md)).
+- **A first round's triples.** Five shards made 39 to 51 million after the close, and waited 0.2 to 0.6 s for them.
+- **Delivery**, 1.3 to 2.0 s, is untouched. Half of the workers took 0.3 to 0.4 s, and the rest is the slowest workers and the players. Shards could send their reports to the gateways before the last shard ends.
+- **The players.** To count, a run needs more of them, or sheets that are signed beforehand.

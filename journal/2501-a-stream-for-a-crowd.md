@@ -29,4 +29,4 @@ The pool rehearses the crowd apart.
 ## Triples that a later round lacked
 Each batch picks its own gates, and close calls fall differently. Of one template, seven streams of about equal weight took from 2 to 50 blocks. The pool stocked each with the mean of the last round, and no stream can use another's.
 So in six of Nation's eight shards some stream waited for triples in a third round, for up to 0.17 s. Each stream now gets, of each template, what the greediest took. What it leaves goes to the next round, so this costs products only once.
-Its gain was not measured by itself.
+In the two later rounds of the next run no shard made any after the close. That run had the new tournament too, so this gain was not measured by itself.
