@@ -115,7 +115,7 @@ None of them matters. The clusters took 160 core-hours.
 ## The table again
 **The question, written first.** What is left once sheets are checked after they are read, winners take their losers along, and the crowd has its own stream? It takes the same machines, but for the liars'.
 
-It ran c8aaa54a on the same workload, with two dead, for 61 core-hours. **Every result was right, and the wait did not fall.** These VMs had older processors, and 11 to 13% of their time was stolen, against 4 to 9% before.
+It ran c8aaa54a on the same workload, with two dead, for 61 core-hours. **Every result was right, and the wait did not fall.** Some of these VMs had older processors, and 11 to 13% of their time was stolen, against 4 to 9% before.
 So the two tables do not show what the changes gain in time. They do show the counts.
 
 | seconds after the close: half, 90% and the last of the machines | first round | second | third |
@@ -142,7 +142,7 @@ So the two tables do not show what the changes gain in time. They do show the co
 | half of the workers had agreed | 0.23 to 0.33 s | **0.48 to 0.49 s** |
 | receipts, slowest 1% | 0.37 to 1.59 s | **1.20 to 1.77 s** |
 
-The unsaved bids were of seven players, and nine tenths of them of three. Those three were each the last player of a round, with most of their time stolen. They were due up to 2.5 s before the close.
+The unsaved bids were of seven players, and nine tenths of them of three. Those three were each the last player of a round, with about half of their time stolen. They were due up to 2.5 s before the close.
 The players also lost 300 to 1,600 packets a second, against under ten before. We suspect their calls to the dead operators, whose VMs had one core this time. Whether the later agreement and receipts are the machines' or the new intake's is not known.
 
 ## What stands in the way
