@@ -189,6 +189,8 @@ test("a shipper's day, from the form to the backup", async (context) => {
   await press("My loads");
   await press("Post again 3");
   await type("#posting-form", { reserve: "1500\n" });
+  await see("dialog", "This load has expired");
+  await visit.answer("Post it again");
   await see("#posting .outcome", "Load 3 is saved");
 });
 
