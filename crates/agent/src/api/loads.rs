@@ -399,14 +399,24 @@ async fn change_terms(
     Query(Waiting { wait_ms }): Query<Waiting>,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    let arrival = context.arrivals.add(change.position);
+    let mut arrival = context.arrivals.add(change.position);
     let inputs: Map<String, Value> = serde_json::from_slice(&body)
         .map_err(|error| Problem::invalid(format!("expected your inputs by name: {error}")))?;
     let bidder = context.poster().await?;
     let references = [reference_in(&reference)?].into();
-    let load = context.loads(&references, true).await?.remove(0);
-    let changing = bidder.change_terms(arrival, change.name, load, inputs, patience(wait_ms));
-    respond(changing.await?)
+    let mut name = change.name;
+    loop {
+        let (load, window) = context.load_as_listed(&bidder, &references).await?;
+        let wait = patience(wait_ms);
+        let changing =
+            bidder.change_terms(arrival, name.take(), load, window, inputs.clone(), wait);
+        let posted = changing.await?;
+        // A row that was late has gone into the next round, whose auction has the old terms.
+        if !posted.is_saved_after(window) {
+            return respond(posted);
+        }
+        arrival = context.arrivals.add(change.position);
+    }
 }
 
 /// Cancels all of these or none, and gives them as they then are.

@@ -14,6 +14,7 @@ use crate::model::{
 };
 use anyhow::Result;
 use bulkhead_client::{Order, PostOptions, RequestName};
+use bulkhead_primitives::Window;
 use bulkhead_protocol::{ledger::OPEN_ROUNDS, load::Reference};
 use serde::Serialize;
 use serde_json::{Map, Value};
@@ -33,6 +34,16 @@ pub struct Posted {
     /// The references that were passed over, since their loads are awarded or cancelled.
     #[schema(value_type = Vec<String>)]
     ended: Vec<Reference>,
+    /// That of the rows that this request has signed.
+    #[serde(skip)]
+    round: Option<u64>,
+}
+
+impl Posted {
+    pub fn is_saved_after(&self, window: Option<Window>) -> bool {
+        let is_later = window.is_some_and(|it| self.round > Some(it.round));
+        is_later && self.sent.status == BidStatus::Saved
+    }
 }
 
 /// A request that posts, changes or cancels one load.
@@ -74,6 +85,34 @@ impl AgentContext {
             .iter()
             .map(|it| loads.find(it, &unlisted))
             .collect()
+    }
+
+    /// The window that takes bids, and one load as that round's listing has left it. Until the listing has come,
+    /// nobody can tell whether the load is in auction.
+    pub async fn load_as_listed(
+        &self,
+        bidder: &Bidder,
+        reference: &BTreeSet<Reference>,
+    ) -> Result<(Load, Option<Window>), Problem> {
+        loop {
+            let listed = self.store.state().market.loads.listed;
+            let load = self.loads(reference, true).await?.remove(0);
+            let window = bidder.client.current_window().map(|(window, _)| window);
+            let may_run = |it: &Window| {
+                it.stage == 0 && load.state.is_live() && load.span.first_round <= Some(it.round)
+            };
+            let Some(Window { round, .. }) = window.filter(|it| it.round > listed && may_run(it))
+            else {
+                return Ok((load, window));
+            };
+            let listing = self.host.timeout(TIMEOUT, bidder.await_own_loads(round));
+            if listing.await.is_none() {
+                let reason = format!(
+                    "the operators have not listed round {round} yet, so the load may run there on its old terms; send the new ones again"
+                );
+                return Err(Problem::new(Kind::Unavailable, reason));
+            }
+        }
     }
 
     /// What the party has signed of its loads since the last listing, on any folder. Without the operators, this
@@ -255,6 +294,7 @@ impl Bidder {
         arrival: Arrival,
         name: Option<RequestName>,
         load: Load,
+        current: Option<Window>,
         inputs: Map<String, Value>,
         wait: Duration,
     ) -> Result<Posted, Problem> {
@@ -274,7 +314,6 @@ impl Bidder {
         };
         let rows = vec![(0, Ok(load.row_with(inputs.clone())))];
         let request = Request::of(rows, intent, self.interface(), self.client.party())?;
-        let current = self.client.current_window().map(|(window, _)| window);
         let Some(run) = load
             .run
             .filter(|it| current == Some(self.window(it.round, 0)))
@@ -321,6 +360,7 @@ impl Bidder {
             sent,
             new: 0,
             ended: Vec::new(),
+            round: None,
         })
     }
 
@@ -352,10 +392,12 @@ impl Bidder {
             } = self.plan(&request).await?;
             let count = posts.len();
             let mut sent = Sent::of_nothing();
+            let mut round = None;
             if count > 0 {
                 let signing = client.post(posts, PostOptions { seen, name });
                 let signed = client.unless_unanswered(TIMEOUT, signing).await;
                 let signed = signed.map_err(|error| not_sent(error, "load", &rows))?;
+                round = Some(signed.window.round);
                 sent = self
                     .await_saved(signed.window, Ok(signed.tickets), "load", &rows, wait)
                     .await?;
@@ -374,7 +416,12 @@ impl Bidder {
                 notes,
                 ..sent
             };
-            return Ok(Posted { sent, new, ended });
+            return Ok(Posted {
+                sent,
+                new,
+                ended,
+                round,
+            });
         }
     }
 
@@ -408,6 +455,7 @@ impl Bidder {
             sent,
             new: 0,
             ended: Vec::new(),
+            round: None,
         }))
     }
 }

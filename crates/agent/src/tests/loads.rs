@@ -242,6 +242,63 @@ fn two_devices_have_one_load_under_a_reference_with_the_last_terms_and_the_same_
     });
 }
 
+/// Lowers a load's reserve so long after the close that opens its round, whose listing the shipper hears so much
+/// later. Gives the answer's status, and whether a bid above the new reserve has won.
+fn lower_reserve(after_micros: i64, deaf_for: Duration) -> (u16, bool) {
+    let mut outcome = (0, false);
+    in_market(1, Setup::default(), async |mut market| {
+        let world = market.exchange.world.clone();
+        let close = world.now() + Duration::from_secs(60);
+        let schedule = Schedule {
+            round: 0,
+            close,
+            period: Duration::from_secs(600),
+        };
+        let deployment = 0;
+        let change = Change::Reschedule {
+            deployment,
+            schedule,
+        };
+        market.exchange.admin.change(change).await.unwrap();
+        let clock = world.clone();
+        let deaf: exchange::Flood = Arc::new(move |_, reply| match reply {
+            Reply::Loads { .. } if (close..close + deaf_for).contains(&clock.now()) => Vec::new(),
+            reply => vec![reply],
+        });
+        let machine = world.machine("office");
+        let host = exchange::boot_lied_to(&machine, vec![deaf]);
+        let shipper = market.folder_on(SHIPPER, host, machine).await;
+        let carrier = market.folder(CARRIER, "cab").await;
+        shipper
+            .must("PUT", "loads/PO-1?last_round=9", body(100, 900))
+            .await;
+
+        let unix_micros = close.unix_micros.strict_add_signed(after_micros);
+        world
+            .sleep(bulkhead_primitives::Time { unix_micros }.since(world.now()))
+            .await;
+        let terms = body(0, 100)["inputs"].clone();
+        let (status, _) = shipper.ask("PUT", "loads/PO-1/terms", terms).await;
+        world.sleep(Duration::from_secs(5)).await;
+        market.window.round = 1;
+        market.bid(&carrier, offer_of(500)).await;
+        world.sleep(Duration::from_secs(600)).await;
+        outcome = (status, !carrier.list("awards").await.is_empty());
+    });
+    outcome
+}
+
+/// Finding 2603.
+#[test]
+fn terms_that_are_saved_as_a_round_opens_count_in_it() {
+    for after_micros in [-20_000, -4_000, -2_000, -1_000, -500, 0, 1_000, 20_000] {
+        let outcome = lower_reserve(after_micros, Duration::ZERO);
+        assert_eq!(outcome, (200, false), "{after_micros} µs after the close");
+    }
+    assert_eq!(lower_reserve(500_000, TIMEOUT * 3 / 4), (200, false));
+    assert_eq!(lower_reserve(500_000, TIMEOUT * 3), (503, true));
+}
+
 #[test]
 fn new_terms_count_at_once_and_a_change_counts_from_the_next_round() {
     in_market(1, Setup::default(), async |mut market| {
