@@ -50,4 +50,4 @@ It was then merged, and 30 of 3,097 tests failed. These had their cause outside 
 `agents.py`, `tidewater.py`, `make faults` and `make market` passed as they were. The three operators that once did not come back from a pause did so this time, and that run's cause is still not known.
 The shell that had started it ended during the pause. The kernel then sends `SIGHUP` to a process group that has stopped members, but that would have hit the other four too.
 
-The log's growth is mended in [entry 2220](2220-the-ledger-holds-each-load.md), and what a lost record does to loads in [entry 2500](2500-loads-and-lost-records.md).
+The log's growth is mended in [entry 2220](2220-the-ledger-holds-each-load.md), and what a lost record does to loads in [entry 2241](2241-loads-and-lost-records.md).

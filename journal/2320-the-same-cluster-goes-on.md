@@ -25,7 +25,7 @@ A cluster that never resumed has no branch, and its heads keep their bytes. A wi
 
 - At five faults, a withdrawn bid can win and a round can get a second result. Before, that round was declared void. `refound plan` says how many cheaters it bears.
 - A survivor that withholds its books keeps the open windows waiting, until the other survivors' administrators vouch for their disks.
-- A rule whose agreed round has lost its bids or state in every report is `STUCK`: it takes bids, and clears none. Before, it was stopped and refused them. [Entry 2500](2500-loads-and-lost-records.md) has it stop again.
+- A rule whose agreed round has lost its bids or state in every report is `STUCK`: it takes bids, and clears none. Before, it was stopped and refused them. [Entry 2241](2241-loads-and-lost-records.md) has it stop again.
 - A head grows by 32 bytes after a disaster, and the ledger by a window for each rule.
 - Void and cut rounds, stopped rules, the withholding of results, and the clients' search for a successor are gone.
 
