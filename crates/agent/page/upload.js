@@ -100,13 +100,15 @@ export class Upload {
     const what = span ? "Your upload of loads" : `Your upload to round ${round}`;
     const change = { what, outcome, method: "POST", path, body: file };
     // What the agent doubts is asked about after the preview.
-    const reading = await send({ ...change, query: span ? { ...span, unusual: true, dry_run: true } : { revive: true, dry_run: true } });
+    const reading = await send({ ...change, query: span ? { ...span, unusual: true, replace: true, dry_run: true } : { revive: true, dry_run: true } });
     if (!reading) return;
     if (!span && round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
     const review = this.#options.review(reading.rows);
     if (!(await this.#confirm(round, review, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
     const given = review.revived?.length ? { revive: true } : null;
-    const sent = await send({ ...change, query: span ?? { wait_ms: 0, ...given } });
+    // The preview has said so.
+    const replace = (reading.notes ?? []).some((/** @type {string} */ note) => note.includes("would replace"));
+    const sent = await send({ ...change, query: span ? { ...span, replace } : { wait_ms: 0, ...given } });
     if (!sent) return;
     const rows = reading.rows.length;
     if (!span) return fill(outcome, `${count(rows, noun)} signed for round ${round}. The table shows what is saved.`);
