@@ -119,7 +119,7 @@ fn a_file_that_is_sent_again_while_its_loads_are_in_auction_or_afterwards_gets_n
             let again = other.must("POST", path, FILE.into()).await;
             assert_eq!(
                 (&again["ended"], &again["saved"]),
-                (&json!(["PO-4711"]), &json!(1))
+                (&json!(["PO-4711"]), &json!(0))
             );
         }
         assert_eq!(carrier.list("awards").await.len(), 1);
@@ -132,6 +132,49 @@ fn a_file_that_is_sent_again_while_its_loads_are_in_auction_or_afterwards_gets_n
         let other_freight = FILE.replace("320", "321");
         let (status, refusal) = shipper.ask("POST", path, other_freight.into()).await;
         assert_eq!((status, &refusal["rows"][0]["row"]), (422, &json!(2)));
+    });
+}
+
+#[test]
+fn an_old_file_neither_undoes_a_change_nor_tenders_a_load_that_has_expired() {
+    in_market(1, Setup::default(), async |mut market| {
+        let shipper = market.folder(SHIPPER, "office").await;
+        let carrier = market.folder(CARRIER, "cab").await;
+        let send = async |options: &str| {
+            shipper
+                .ask("POST", &format!("loads?{options}"), FILE.into())
+                .await
+        };
+        assert_eq!(send("last_round=3").await.0, 200);
+        market.close(1).await;
+        shipper
+            .must("PUT", "loads/PO-4711/terms", body(0, 400)["inputs"].clone())
+            .await;
+        shipper
+            .must("PUT", "loads/0071?last_round=3", body(91, 100))
+            .await;
+        for _ in 0..2 {
+            let (status, refusal) = send("last_round=3").await;
+            assert_eq!((status, &refusal["confirm"]), (409, &json!(["replace"])));
+            assert_eq!(refusal["rows"].as_array().unwrap().len(), 2);
+            // It cannot read the office's terms, and must leave them.
+            let laptop = market.folder(SHIPPER, "laptop").await;
+            let first = FILE.replace("0071,90,100,24\n", "");
+            assert_eq!(
+                laptop
+                    .must("POST", "loads?last_round=3", first.into())
+                    .await["saved"],
+                0
+            );
+            market.bid(&carrier, offer_of(500)).await;
+            market.close(1).await;
+        }
+        assert_eq!(send("last_round=4&replace=true").await.1["saved"], 2);
+        market.close(2).await;
+        assert_eq!(shipper.get("loads").await["counts"], json!({"expired": 2}));
+        assert_eq!(send("").await.1["ended"], json!(["PO-4711", "0071"]));
+        let again = format!("again={}", shipper.get("loads/0071").await["id"]);
+        assert_eq!(send(&again).await.1["saved"], 1);
     });
 }
 
@@ -240,6 +283,63 @@ fn two_devices_have_one_load_under_a_reference_with_the_last_terms_and_the_same_
             }
         }
     });
+}
+
+/// Lowers a load's reserve so long after the close that opens its round, whose listing the shipper hears so much
+/// later. Gives the answer's status, and whether a bid above the new reserve has won.
+fn lower_reserve(after_micros: i64, deaf_for: Duration) -> (u16, bool) {
+    let mut outcome = (0, false);
+    in_market(1, Setup::default(), async |mut market| {
+        let world = market.exchange.world.clone();
+        let close = world.now() + Duration::from_secs(60);
+        let schedule = Schedule {
+            round: 0,
+            close,
+            period: Duration::from_secs(600),
+        };
+        let deployment = 0;
+        let change = Change::Reschedule {
+            deployment,
+            schedule,
+        };
+        market.exchange.admin.change(change).await.unwrap();
+        let clock = world.clone();
+        let deaf: exchange::Flood = Arc::new(move |_, reply| match reply {
+            Reply::Loads { .. } if (close..close + deaf_for).contains(&clock.now()) => Vec::new(),
+            reply => vec![reply],
+        });
+        let machine = world.machine("office");
+        let host = exchange::boot_lied_to(&machine, vec![deaf]);
+        let shipper = market.folder_on(SHIPPER, host, machine).await;
+        let carrier = market.folder(CARRIER, "cab").await;
+        shipper
+            .must("PUT", "loads/PO-1?last_round=9", body(100, 900))
+            .await;
+
+        let unix_micros = close.unix_micros.strict_add_signed(after_micros);
+        world
+            .sleep(bulkhead_primitives::Time { unix_micros }.since(world.now()))
+            .await;
+        let terms = body(0, 100)["inputs"].clone();
+        let (status, _) = shipper.ask("PUT", "loads/PO-1/terms", terms).await;
+        world.sleep(Duration::from_secs(5)).await;
+        market.window.round = 1;
+        market.bid(&carrier, offer_of(500)).await;
+        world.sleep(Duration::from_secs(600)).await;
+        outcome = (status, !carrier.list("awards").await.is_empty());
+    });
+    outcome
+}
+
+/// Finding 2603.
+#[test]
+fn terms_that_are_saved_as_a_round_opens_count_in_it() {
+    for after_micros in [-20_000, -4_000, -2_000, -1_000, -500, 0, 1_000, 20_000] {
+        let outcome = lower_reserve(after_micros, Duration::ZERO);
+        assert_eq!(outcome, (200, false), "{after_micros} µs after the close");
+    }
+    assert_eq!(lower_reserve(500_000, TIMEOUT * 3 / 4), (200, false));
+    assert_eq!(lower_reserve(500_000, TIMEOUT * 3), (503, true));
 }
 
 #[test]
