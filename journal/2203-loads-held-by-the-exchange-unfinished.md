@@ -33,7 +33,7 @@ It changes the ledger, the records, the client, the agent and both pages at once
 Two of its goals are missed:
 
 - For 50,000 loads with terms the log grows by 16%, although log and sheets together shrink by 42%. Without terms the log shrinks by 24%. These are encoded bytes.
-- A new folder would read a year of news in about half an hour, by arithmetic. A worker reads a piece of 1 MiB for each round, so it needs an index by party.
+- A new folder would read a year of news in about half an hour, by arithmetic. A worker reads a piece of 1 MiB for each round, so it needs an index by party. [2262](2262-a-year-of-news.md) has since built that.
 
 ## What the first whole run found
 
@@ -50,4 +50,4 @@ It was then merged, and 30 of 3,097 tests failed. These had their cause outside 
 `agents.py`, `tidewater.py`, `make faults` and `make market` passed as they were. The three operators that once did not come back from a pause did so this time, and that run's cause is still not known.
 The shell that had started it ended during the pause. The kernel then sends `SIGHUP` to a process group that has stopped members, but that would have hit the other four too.
 
-The log's growth is mended in [entry 2220](2220-the-ledger-holds-each-load.md), and what a lost record does to loads in [entry 2500](2500-loads-and-lost-records.md).
+The log's growth is mended in [entry 2220](2220-the-ledger-holds-each-load.md), and what a lost record does to loads in [entry 2241](2241-loads-and-lost-records.md).
