@@ -38,7 +38,7 @@ rm pool/filler
 for n in {0..6}; do start $n 0; done
 wait "${pids[upload]}" || exit 2
 $B bidder carrier-1 --round 0 bid offers 0 "$OFFER" >/dev/null || exit 2
-eventually 90 all_serve || exit 2
+eventually 90 all_serve || { $B status; tail -n 5 operator-?/0.log; exit 2; }
 
 # As a reboot does, this flushes everything and empties the cache.
 for n in {0..6}; do stop $n.0; done

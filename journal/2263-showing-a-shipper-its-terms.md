@@ -35,3 +35,12 @@ Terms that another folder has sealed are null. What is left: a folder that was o
 The page knows no rule. In freight.bh the carrier's own client works out `suits_load`, but nothing says that a false claim loses, and in another rule it need not.
 So the page compares a field with the one parameter of the same kind, says what it sees, and blocks nothing. A question was rejected: a reefer for a van's load is common, and would be asked about every time.
 A standing bid still spends its cap on such loads. The cure is a statement in the rule, which the agent could evaluate before it bids.
+
+## Left open on the pages
+
+None of these has a test yet.
+
+- A bid that cannot win gets a warning and no question, and a standing bid still spends its cap on such loads (finding 2153). The cure needs the rule to state what makes a bid eligible.
+- Another device's yes and no to an offer look alike (2154).
+- Standing bids do not come back after a recovery (2155).
+- A device that was off while another amended a load's terms shows the earlier ones.
