@@ -30,13 +30,15 @@ pub struct LastWord {
 }
 
 /// Of some sightings, in any order. It guards against loss only: a cheater may deny what it likes.
+/// It is in bytes, since the length of an encoded number would vary with the sheets.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checksum(u64);
+pub struct Checksum([u8; 8]);
 
 impl Checksum {
     pub(crate) fn add(&mut self, signature: &Signature) {
         let start = std::array::from_fn(|index| signature.0[index]);
-        self.0 = self.0.wrapping_add(u64::from_le_bytes(start));
+        let sum = u64::from_le_bytes(self.0).wrapping_add(u64::from_le_bytes(start));
+        self.0 = sum.to_le_bytes();
     }
 }
 
