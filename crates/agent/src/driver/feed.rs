@@ -20,7 +20,7 @@ use std::{sync::Arc, time::Duration};
 
 /// How often a request looks whether the agent has caught up.
 const CATCHING_UP_POLL: Duration = Duration::from_millis(20);
-/// How long a list of events waits for the ends that the list of loads shows already.
+/// How long a list of events or awards waits for the ends that the list of loads shows already.
 const RESULTS_PATIENCE: Duration = Duration::from_secs(10);
 
 fn next_page(state: &State, feed: Feed, after: u64) -> Option<Page> {
@@ -76,14 +76,7 @@ impl AgentContext {
     pub async fn events(&self, after: u64, most: usize, wait: Duration) -> Result<Vec<Event>> {
         self.want(Feed::Events, after);
         let deadline = self.host.now() + wait;
-        // A listing can be read before the results of the round before it, and its events wait behind those.
-        let listed = self.store.state().market.loads.listed;
-        let has_results = || {
-            let bidder = self.bidder.borrow();
-            bidder.iter().all(|it| it.awaited.borrow().round >= listed)
-        };
-        let reading = self.await_past(has_results);
-        self.host.timeout(RESULTS_PATIENCE, reading).await;
+        self.await_listed_ends().await;
         let next = |after| next_page(&self.store.state(), Feed::Events, after);
         self.await_past(|| next(after).is_some() || !self.lacks_events_after(after))
             .await;
@@ -105,6 +98,17 @@ impl AgentContext {
             let later = &events[events.partition_point(|it| it.id <= last)..];
             found.extend(later.iter().take(most - found.len()).cloned());
         }
+    }
+
+    /// A listing can be read before the results of the round before it. Its events and awards wait behind those.
+    async fn await_listed_ends(&self) {
+        let listed = self.store.state().market.loads.listed;
+        let has_results = || {
+            let bidder = self.bidder.borrow();
+            bidder.iter().all(|it| it.awaited.borrow().round >= listed)
+        };
+        let reading = self.await_past(has_results);
+        self.host.timeout(RESULTS_PATIENCE, reading).await;
     }
 
     fn want(&self, feed: Feed, position: u64) {
@@ -187,6 +191,7 @@ impl AgentContext {
         most: usize,
         is_wanted: impl Fn(&Award) -> bool,
     ) -> Result<Vec<Award>, Problem> {
+        self.await_listed_ends().await;
         let among_the_latest = async {
             let mut pause = CATCHING_UP_POLL;
             loop {
