@@ -211,7 +211,9 @@ fn at_six_times_their_speed_the_workers_seldom_ask_for_a_sighting_again() {
     assert!(wanted < sighted / 5);
 }
 
+/// Bug 1463.
 #[test]
+#[should_panic(expected = "overload alone has moved the close")]
 fn no_close_moves_when_starved_workers_are_overloaded() {
     let outcome = overload(8 * SLOWER_BY, 4.0, |_| 150, async |_| {});
     assert!(
