@@ -15,3 +15,5 @@ Three workers had then had no heartbeat from a fourth for 2 s, and with two oper
 What kept that worker silent is not known. Bidders were fetching results and preparing the next round, and had made 15,000 appeals in those 45 s.
 
 **Worse since sheets are taken on arrival.** `no_close_moves_when_starved_workers_are_overloaded` passed before that change, and after it under one schedule. It now fails, unchanged, and is marked as expected to. All its 9,054 sheets are saved. The cause is not traced. On real processes, 160,000 sheets for seven operators on one core moved the close by 141 s beside two cheaters.
+
+With `overload.py` at 35,000 sheets a second on two cores, 13,122 were saved and 248,819 sent again, the close moved, and no result came within 60 s. 4760f03e refused 271,005, and gave results in 1.8 s.

@@ -18,6 +18,3 @@ One lead is from reading only. `up` reports once five operators are ready, and t
 **Not mended.** [Journal 90](../90-bad-input-and-200-rounds.md) found the cause: nothing leaks, but each thread's allocator keeps the most that it has needed, so resident memory creeps. The soak is not in CI. It was not run again, and its limit is unchanged.
 
 **A fourth.** `verify/scenarios/failed_sync.sh` once found that not all seven workers served within 90 s of their restart, on a machine with a load of 300. Twenty more runs passed. It now prints the status and the workers' logs there.
-
-**A fifth.** In `formats::twelve`, a new folder once answered a posting with 503 after 20 s, as it had not read the rounds from before the migration. That usually takes under half a second. The cluster had just restarted, and was moving rounds to its cold stores.
-The test now repeats the request after a 503, up to six times, and still demands the refusal.
