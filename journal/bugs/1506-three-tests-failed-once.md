@@ -18,3 +18,5 @@ One lead is from reading only. `up` reports once five operators are ready, and t
 **Not mended.** [Journal 90](../90-bad-input-and-200-rounds.md) found the cause: nothing leaks, but each thread's allocator keeps the most that it has needed, so resident memory creeps. The soak is not in CI. It was not run again, and its limit is unchanged.
 
 **A fourth.** `verify/scenarios/failed_sync.sh` once found that not all seven workers served within 90 s of their restart, on a machine with a load of 300. Twenty more runs passed. It now prints the status and the workers' logs there.
+
+**A fifth.** In the browser test of `freight_confirmed`, a click on *Results* at the close once left that tab hidden. A shift of the layout is suspected, and not shown. The test now clicks once the results have come.
