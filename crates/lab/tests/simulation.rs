@@ -62,15 +62,7 @@ fn seeds_with_spares_and_changing_shards_keep_every_promise() {
 
 #[test]
 fn seeds_whose_parties_borrow_keep_every_promise() {
-    passes((46_000_000..46_000_012).filter(|&seed| seed != SEED_OF_BUG_2606));
-}
-
-const SEED_OF_BUG_2606: u64 = 46_000_008;
-
-#[test]
-#[should_panic(expected = "operator-1/worker-1:1 awaits the word Current")]
-fn a_worker_needs_no_word_once_its_operator_is_back_from_a_reboot() {
-    passes([SEED_OF_BUG_2606]);
+    passes(46_000_000..46_000_012);
 }
 
 #[test]
