@@ -175,6 +175,21 @@ impl Span {
         }
         self.expiry().map(drop)
     }
+
+    /// Whoever asks for further runs under a rule that outputs some party may count on that party to end them.
+    fn check_under(&self, interface: &Interface) -> Result<(), String> {
+        let may_run_again =
+            self.last_round > self.first_round || (self.last_round.is_none() && self.expires.is_some());
+        let mut outputs = interface.outputs.iter();
+        match outputs.find(|it| it.is_public() && it.is_party()) {
+            Some(party) if may_run_again && interface.award_output().is_none() => Err(format!(
+                "this rule does not say that `{}` is the winner, so a load can run only once. Leave out `last_round` \
+                 and `expires`, or have the rule's next version output `awarded` to `operators`",
+                party.name
+            )),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Row {
@@ -199,6 +214,7 @@ impl Row {
         let Some(parameters) = posting.parameters else {
             return Ok(read);
         };
+        span.check_under(interface)?;
         let mut flaws = Vec::new();
         let words = interface.posted_from_json(party, &parameters);
         let words = words.map_err(|mismatch| flaws.push(mismatch.to_string()));

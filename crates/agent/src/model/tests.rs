@@ -152,3 +152,51 @@ fn an_auction_without_a_winner_is_no_award_whatever_else_it_tells() {
     assert_eq!(numbered(Value::Null), [false; 3]);
     assert_eq!(numbered(json!("carrier-1")), [true, false, true]);
 }
+
+#[test]
+fn a_public_party_that_may_not_be_the_winner_neither_ends_loads_nor_counts_wins() {
+    let interface_with = |outputs: &str| {
+        let source = format!(
+            "committee 4 tolerating 1; family Carrier; family Shipper;
+            program case(shipper: Shipper) posted by shipper {{
+                input bids: [{{ price: u8 }}] once from Carrier {{read: all, trust: sender}};
+                let best = bids.min_by(|bid| bid.price).map(|bid| bid.sender);
+                output poster to all = shipper;
+                {outputs}
+            }}"
+        );
+        bulkhead_language::lower(&source).unwrap().interface
+    };
+    let post = |interface: &Interface, last_round| {
+        let posting = bulkhead_language::table::Posting {
+            reference: "1".into(),
+            parameters: Some(json!({})),
+            inputs: Default::default(),
+        };
+        let span = loads::Span {
+            last_round,
+            ..Default::default()
+        };
+        let shipper = bulkhead_primitives::Party { role: 1, number: 0 };
+        let rows = vec![(0, Ok((posting, span)))];
+        let request = load_rows::Request::of(rows, Default::default(), interface, shipper);
+        request.err().map(|it| serde_json::to_string(&it).unwrap())
+    };
+    let stand = |interface: &Interface| {
+        let terms = json!({
+            "input": "bids", "value": {"price": 7}, "expires": "2100-01-01T00:00:00Z", "limits": {}, "wins_max": 1,
+        });
+        let terms: standing::terms::StandingTerms = serde_json::from_value(terms).unwrap();
+        terms.checked(interface).map(|it| it.won_by)
+    };
+
+    let silent = interface_with("");
+    assert_eq!(post(&silent, None), None);
+    let refusal = post(&silent, Some(9)).unwrap();
+    assert!(refusal.contains("`awarded` to `operators`"), "{refusal}");
+    assert!(stand(&silent).unwrap_err().contains("say in `won_by`"));
+
+    let upgraded = interface_with("output awarded to operators = best;");
+    assert_eq!(post(&upgraded, Some(9)), None);
+    assert_eq!(stand(&upgraded), Ok(None));
+}

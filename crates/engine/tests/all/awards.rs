@@ -48,10 +48,9 @@ fn what_goes_to_the_operators_awards_the_load_and_is_in_no_result() {
 }
 
 #[test]
-fn a_public_winner_or_the_only_public_party_stands_in() {
+fn a_public_winner_stands_in() {
     for outputs in [
         "output winner to all = first; output other to all = Some(shipper);",
-        "output leader to all = first; output count to all = 1 as u8;",
         "if let Some(winner) = first { output winner to all; }",
     ] {
         let outputs = format!("{PUBLIC} {outputs}");
@@ -70,13 +69,18 @@ fn awarded_goes_before_a_public_winner() {
 }
 
 #[test]
-fn two_public_parties_tell_nothing() {
-    let outputs = format!("{PUBLIC} output one to all = first; output other to all = first;");
-    let (engine, cleared, _) = clear(&outputs, 3);
-    assert_eq!(
-        (engine.interface().award_output(), cleared.award),
-        (None, None)
-    );
+fn no_other_public_party_is_taken_for_the_winner() {
+    for outputs in [
+        "output poster to all = shipper; output winner to shipper = first;",
+        "output leader to all = first;",
+        "output one to all = first; output other to all = first;",
+    ] {
+        for bids in [0, 3] {
+            let (engine, cleared, _) = clear(&format!("{PUBLIC} {outputs}"), bids);
+            assert_eq!(engine.interface().award_output(), None, "{outputs}");
+            assert_eq!(cleared.award, None, "{outputs}");
+        }
+    }
 }
 
 #[test]

@@ -17,22 +17,13 @@ pub struct Award {
 }
 
 impl Interface {
-    /// The index of the output `awarded` to `operators`, or else of a public party called `winner`,
-    /// or else of the only public party.
+    /// The index of the output `awarded` to `operators`, or else of a public party called `winner`.
+    /// Any other party might be the poster, or the runner-up.
     pub fn award_output(&self) -> Option<usize> {
-        let mut public_parties = Vec::new();
-        for (index, output) in self.outputs.iter().enumerate() {
-            match output.to {
-                Recipients::Operators => return Some(index),
-                Recipients::All if output.is_party() => public_parties.push(index),
-                Recipients::All | Recipients::Parties => {}
-            }
-        }
-        if let [only] = public_parties[..] {
-            return Some(only);
-        }
-        let is_winner = |index: &usize| self.outputs[*index].name == WINNER;
-        public_parties.into_iter().find(is_winner)
+        let is_awarded = |it: &Output| it.to == Recipients::Operators;
+        let is_winner = |it: &Output| it.name == WINNER && it.is_public() && it.is_party();
+        let awarded = self.outputs.iter().position(is_awarded);
+        awarded.or_else(|| self.outputs.iter().position(is_winner))
     }
 }
 

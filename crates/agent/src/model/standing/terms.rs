@@ -35,8 +35,8 @@ pub struct StandingTerms {
     pub expires: String,
     /// The most auctions that may be won within the limits, in all rounds together.
     pub wins_max: u32,
-    /// The public output that names the winner, or is true for it. The default is `winner`, or else the only one that is a
-    /// party. With no such output, the party's awards are its wins.
+    /// The public output that names the winner, or is true for it. The default is `winner`. With no such output, the
+    /// party's awards are its wins.
     #[serde(default)]
     pub won_by: Option<String>,
 }
@@ -285,11 +285,11 @@ fn winning_output(interface: &Interface, named: Option<String>) -> Result<Option
             "the program has no output `{name}` that is public, and a party or a bool"
         )),
         None if parties.iter().any(|it| it == WINNER) => Ok(Some(WINNER.into())),
-        None if parties.len() > 1 => Err(format!(
+        None if parties.is_empty() || interface.award_output().is_some() => Ok(None),
+        None => Err(format!(
             "say in `won_by` which output names the winner: {}",
             parties.join(" or ")
         )),
-        None => Ok(parties.pop()),
     }
 }
 
