@@ -586,3 +586,4 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [2604](2604-three-finds-of-the-check-of-loads.md) | Three finds of the independent check of loads (open) |
 | [2606](2606-a-late-plea-after-a-reboot.md) | A worker asked for the administrator's word after its operator was back (open) |
 | [2607](2607-a-new-folder-never-posts.md) | After the migration, a new folder can refuse every posting (open) |
+| [3200](3200-a-revocation-did-not-wait-for-its-tombstone.md) | A revocation just after a start did not wait for its tombstone |

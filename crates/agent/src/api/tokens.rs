@@ -145,9 +145,7 @@ async fn revoke_token(
         Ok(())
     };
     context.tokens.change(remove).await?;
-    if context.bidder.borrow().is_some() {
-        context.tombstones.give_time_to_save().await;
-    }
+    context.tombstones.give_time_to_save().await;
     Ok(Json(revoked))
 }
 

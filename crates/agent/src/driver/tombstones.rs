@@ -153,9 +153,10 @@ impl Bidder {
             };
             let names = self.store.until(unsent).await;
             let tombstones = Vec::from_iter(names.iter().map(|it| client.tombstone_of(it)));
+            let calendar = self.calendar();
             let sending = async {
-                let window = self.calendar().open;
-                for ticket in client.send_tombstones(window, &tombstones).await.ok()? {
+                let tickets = client.send_tombstones(calendar.open, &tombstones);
+                for ticket in tickets.await.ok()? {
                     let verdict = ticket.verdict().await.ok()?;
                     (verdict.fate == Fate::Saved).then_some(())?;
                 }
@@ -164,8 +165,9 @@ impl Bidder {
             if sending.await.is_some() {
                 self.store.make(Change::TombstonesSaved(names)).await?;
             } else {
-                // Most often it was late, and goes into the next window.
-                self.host.sleep(timing::HEARTBEAT).await;
+                // Most often it was late, and goes into the next window as soon as that opens.
+                let next_window = client.calendar_after(&calendar);
+                self.host.timeout(timing::HEARTBEAT, next_window).await;
             }
         }
     }
