@@ -178,8 +178,8 @@ impl Span {
 
     /// Whoever asks for further runs under a rule that outputs some party may count on that party to end them.
     fn check_under(&self, interface: &Interface) -> Result<(), String> {
-        let may_run_again =
-            self.last_round > self.first_round || (self.last_round.is_none() && self.expires.is_some());
+        let may_run_again = self.last_round > self.first_round
+            || (self.last_round.is_none() && self.expires.is_some());
         let mut outputs = interface.outputs.iter();
         match outputs.find(|it| it.is_public() && it.is_party()) {
             Some(party) if may_run_again && interface.award_output().is_none() => Err(format!(
