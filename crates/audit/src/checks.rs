@@ -20,6 +20,7 @@ use bulkhead_primitives::{
     AuctionId, Digest, OperatorId, Outcome, Party, PublicKey, Shard, Window,
 };
 use bulkhead_protocol::{
+    bars::AuctionBars,
     input_schema::InputSchema,
     ledger::{Deployment, Ledger},
     load::CarriedTerms,
@@ -272,15 +273,12 @@ impl LoadsSoFar {
 
         let carried = deployment.carried_terms(window);
         let carried = carried.context("the loads of the round are not in the log")?;
-        let mut lines = lines_by_auction(records, deployment, &carried);
+        let lines = lines_by_auction(records, deployment, &carried);
         let mut bids_by_party = BTreeMap::new();
         for line in lines.values().flatten().filter(|line| !line.withdrawn) {
             *bids_by_party.entry(line.party).or_default() += 1;
         }
         let overdrawn = deployment.overdrawn(window.round, &bids_by_party);
-        if let Some(listed) = deployment.loads_of(window.round) {
-            lines.retain(|auction, _| !listed.void_runs().contains(auction));
-        }
         let runs = Runs {
             window: records,
             previous: self.recorded.as_deref(),
@@ -431,6 +429,9 @@ fn check_shuffle<'a>(
     deployment: &Deployment,
     engine: &Engine,
 ) -> Result<Vec<Participation>> {
+    let bars = deployment.bars(window[0].shard().window);
+    let listed = deployment.loads_of(window[0].shard().window.round);
+    let void = listed.map_or(0..0, |it| it.void_runs());
     let mut bidders = Vec::new();
     for record in window {
         let shard = record.shard();
@@ -438,8 +439,12 @@ fn check_shuffle<'a>(
         for result in &record.results {
             let auction = result.auction;
             let mut lines = lines.remove(&auction).unwrap_or_default();
-            for line in &lines {
+            let bars = bars.of(auction);
+            for line in lines.iter().filter(|line| bars.shows_to(line.party)) {
                 participation.add(line.party, [auction]);
+            }
+            if void.contains(&auction) {
+                lines.clear();
             }
             // A poster's guilt can depend on terms from before the audit.
             if terms.is_none() && result.load.is_some() {
@@ -457,7 +462,7 @@ fn check_shuffle<'a>(
             }
             lines.sort_unstable();
             let schema = &deployment.program_of(shard.window.round).form;
-            check_guilt(shard.window, result, &lines, overdrawn, schema, engine)
+            check_guilt(shard.window, result, &lines, overdrawn, bars, schema, engine)
                 .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
         }
         bidders.push(participation.finish());
@@ -507,12 +512,13 @@ fn check_guilt(
     result: &AuctionResult,
     lines: &[BidEntry<&[u8]>],
     overdrawn: &BTreeSet<Party>,
+    bars: AuctionBars,
     schema: &InputSchema,
     engine: &Engine,
 ) -> Result<()> {
     let mut standing = BTreeMap::new();
     let mut guilty = BTreeSet::new();
-    let equivocators = resolve_in(schema, lines, overdrawn, |stands| match stands {
+    let equivocators = resolve_in(schema, lines, overdrawn, bars, |stands| match stands {
         Stands::Sent(line) => {
             standing.insert(
                 (usize::from(line.input), line.party, line.slot),

@@ -24,6 +24,7 @@ fn ledger_with(registrar: &SecretKey) -> Ledger {
     program.max_auction_bids = None;
     let schedule = ledger.deployments()[0].schedule();
     let mandate = Mandate {
+        suspensions_max: 0,
         key: registrar.public().clone(),
         first_number: 0,
         budget: vec![RoleBudget {
@@ -37,6 +38,7 @@ fn ledger_with(registrar: &SecretKey) -> Ledger {
         serial: 0,
         mandate: Some(mandate),
         revoke_from: None,
+        lifts_suspensions: false,
     };
     for change in [
         Change::Deploy { program, schedule },

@@ -12,7 +12,7 @@ use crate::{
 use bulkhead_host::{Fetch, Fetcher, Overlap};
 use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, SeedEpoch, Window};
 use bulkhead_protocol::{
-    bidder::{Calendar, Interest, Listed, Reply, Request, Selection, selection_digest},
+    bidder::{Calendar, Interest, Listed, Reach, Reply, Request, Selection, selection_digest},
     filter::Filter,
     input_schema::{InputSchema, SenderRole},
     ledger::OPEN_ROUNDS,
@@ -54,6 +54,8 @@ pub(crate) struct Known {
     auctions: Listing,
     /// Of those of them that are runs.
     loads: BTreeMap<AuctionId, LoadId>,
+    /// Of those that are not open to all.
+    reaches: BTreeMap<AuctionId, Reach>,
     /// By the hash of an interest and a filter: every such auction below this number is here.
     searched: BTreeMap<Digest, AuctionId>,
 }
@@ -120,6 +122,54 @@ impl Client {
         filter: &Filter,
         listed: u32,
     ) {
+        self.fetch_pages(round, which, filter, listed).await;
+        if *which == Interest::All && listed > 0 {
+            self.fetch_invitations(round, listed).await;
+        }
+    }
+
+    /// A page of all auctions has only those that are open to all.
+    async fn fetch_invitations(&self, round: u64, listed: u32) {
+        let form = &self.rule_of(round).await.program.form;
+        let is_known = |known: &Known| known.auctions.range(..listed).count() == listed as usize;
+        if !form.has_networks() || self.0.listings.lock().get(&round).is_some_and(is_known) {
+            return;
+        }
+        self.fetch_pages(round, &Interest::NamingMe, &Filter::default(), listed)
+            .await;
+        if form.may_hide_first_of_group() {
+            self.listing(round, &[0]).await;
+        }
+    }
+
+    /// Whom an auction is offered to, if it has been fetched.
+    ///
+    /// No listing has a [hidden](Reach::Hidden) auction, unless that is the round's first and takes the inputs
+    /// of the group. All its parameters are then given as zero.
+    pub fn reach_of(&self, round: u64, auction: AuctionId) -> Reach {
+        let listings = self.0.listings.lock();
+        let reach = listings.get(&round).and_then(|it| it.reaches.get(&auction));
+        reach.copied().unwrap_or(Reach::Open)
+    }
+
+    fn is_hidden(&self, round: u64, auction: AuctionId) -> bool {
+        self.reach_of(round, auction) == Reach::Hidden
+    }
+
+    /// Keeps what t + 1 operators vouch for.
+    async fn keep(&self, round: u64, auctions: Vec<Listed>) {
+        let mut stand_in = None;
+        if auctions.first().is_some_and(|it| it.auction == 0 && it.reach == Reach::Hidden) {
+            let form = &self.rule_of(round).await.program.form;
+            stand_in = form.may_hide_first_of_group().then(|| vec![0; form.parameters]);
+        }
+        if let Some(known) = self.0.listings.lock().get_mut(&round) {
+            known.keep(auctions);
+            known.auctions.extend(stand_in.map(|it| (0, it.into())));
+        }
+    }
+
+    async fn fetch_pages(&self, round: u64, which: &Interest, filter: &Filter, listed: u32) {
         let search = Digest::of("search", &(which, filter));
         let searched = match self.0.listings.lock().get(&round) {
             Some(known) => known.searched.get(&search).copied(),
@@ -140,8 +190,8 @@ impl Client {
                 Some(last) if page.len() >= length => last.auction + 1,
                 _ => listed,
             };
+            self.keep(round, page).await;
             if let Some(known) = self.0.listings.lock().get_mut(&round) {
-                known.keep(page);
                 known.searched.insert(search, from);
             }
         }
@@ -151,7 +201,7 @@ impl Client {
     /// only for loads that are being listed, and a little for an auction that some operator has.
     pub async fn listed_among(&self, round: u64, auctions: &[AuctionId]) -> Listing {
         if let Some((_, found)) = self.recall(round, auctions)
-            && auctions.iter().all(|auction| found.contains_key(auction))
+            && auctions.iter().all(|it| found.contains_key(it) || self.is_hidden(round, *it))
         {
             return found;
         }
@@ -207,7 +257,7 @@ impl Client {
     pub(crate) async fn listing(&self, round: u64, auctions: &[AuctionId]) -> (SeedEpoch, Listing) {
         let mut missing = auctions.to_vec();
         if let Some((epoch, found)) = self.recall(round, auctions) {
-            missing.retain(|auction| !found.contains_key(auction));
+            missing.retain(|it| !found.contains_key(it) && !self.is_hidden(round, *it));
             if missing.is_empty() {
                 return (epoch, found);
             }
@@ -219,7 +269,8 @@ impl Client {
             let Some((epoch, found)) = self.recall(round, auctions) else {
                 continue;
             };
-            if let Some(denied) = missing.iter().find(|it| !found.contains_key(it))
+            let is_denied = |it: &&AuctionId| !found.contains_key(it) && !self.is_hidden(round, **it);
+            if let Some(denied) = missing.iter().find(is_denied)
                 && *denied < self.count_with_due_loads(round).await
             {
                 continue;
@@ -276,9 +327,7 @@ impl Client {
                     range: 0..listed,
                 })
                 .await;
-            if let Some(known) = self.0.listings.lock().get_mut(&round) {
-                known.keep(page);
-            }
+            self.keep(round, page).await;
         }
     }
 
@@ -336,12 +385,15 @@ impl Client {
             count: 0,
             auctions: Listing::new(),
             loads: BTreeMap::new(),
+            reaches: BTreeMap::new(),
             searched: BTreeMap::new(),
         };
-        let mut listings = self.0.listings.lock();
-        let known = listings.entry(round).or_insert(nothing);
-        known.count = known.count.max(agreed.listed);
-        known.keep(agreed.auctions);
+        {
+            let mut listings = self.0.listings.lock();
+            let known = listings.entry(round).or_insert(nothing);
+            known.count = known.count.max(agreed.listed);
+        }
+        self.keep(round, agreed.auctions).await;
         agreed.listed
     }
 
@@ -516,6 +568,12 @@ enum Wait<'a> {
 impl Known {
     fn keep(&mut self, auctions: Vec<Listed>) {
         for listed in auctions {
+            if listed.reach != Reach::Open {
+                self.reaches.insert(listed.auction, listed.reach);
+            }
+            if listed.reach == Reach::Hidden {
+                continue;
+            }
             self.auctions
                 .insert(listed.auction, listed.parameters.into());
             self.loads

@@ -15,7 +15,7 @@ use bulkhead_engine::Participant;
 use bulkhead_host::Rng;
 use bulkhead_primitives::{AuctionId, SecretKey, SeedEpoch, Shard, Window};
 use bulkhead_protocol::{
-    bidder::Interest,
+    bidder::{Interest, Reach},
     shards::Sharding,
     sheet::{Bid, Refusal},
     versions,
@@ -391,6 +391,10 @@ impl Setting {
         let Some(input) = inputs.get(usize::from(order.input)) else {
             return Err("the program has no such input".into());
         };
+        // A round's first auction takes the inputs of the group from those who are not invited to it.
+        if auction == 0 && !input.of_group && self.client.reach_of(window.round, 0) == Reach::Hidden {
+            return Err("auction 0 is not offered to this party".into());
+        }
         if input.stage != window.stage {
             return Err("this input belongs to another stage".into());
         }

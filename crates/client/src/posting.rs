@@ -3,7 +3,7 @@
 //! Each is a row of a sheet, with the load's terms. So it is synced, sent, saved and recovered as a bid is.
 
 use crate::{
-    Client, Error, Fate, Progress, RequestName, Ticket,
+    Client, Error, Fate, NetworkError, Progress, RequestName, Ticket,
     bidding::{Content, Naming, PostDraft, Value},
     orders::{all_or_complaints, check_given_versions},
     sheet::Subject,
@@ -14,6 +14,7 @@ use bulkhead_protocol::{
     bidder::Calendar,
     ledger::NEWS_ROUNDS,
     load::{LoadRow, Offer, Reference, Span, TERMS_BYTES_MAX},
+    network::NetworkName,
     sheet::Refusal,
 };
 use rand::RngExt;
@@ -44,6 +45,8 @@ pub struct NewLoad {
     pub parameters: Vec<u64>,
     /// The party's own bids in each run, such as its secret terms, by the input's index.
     pub inputs: BTreeMap<u8, Json>,
+    /// It is offered to this [network](Client::networks) alone. If there is none of that name, to nobody.
+    pub network: Option<NetworkName>,
     /// By default, the next round that can list it.
     pub first_round: Option<u64>,
     /// So many rounds after an unsold run it runs again. By default that is a minute, and the very next
@@ -262,6 +265,9 @@ impl Client {
         if !form.allows_posting(self.party(), &load.parameters) {
             return Err("the parameters do not fit their types, or name another party".into());
         }
+        if load.network.is_some() && !form.has_networks() {
+            return Err(NetworkError::NotInRule.to_string());
+        }
         let span = self.span_of(&load, calendar)?;
         for (&input, value) in &load.inputs {
             let terms = self.prepare_terms(span, &load.parameters, input, value)?;
@@ -277,6 +283,7 @@ impl Client {
         draft.offer = Some(Offer {
             parameters: load.parameters,
             span,
+            network: load.network,
             seen,
             inputs,
         });

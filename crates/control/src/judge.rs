@@ -153,7 +153,7 @@ impl LedgerJudge {
             // Each operator has one for each revocation and open shard, and the ledger bounds its length.
             Entry::PartySeal(_) | Entry::LaterKeySeal(_) => Effect::Joint,
             // The ledger bounds these by the registrar's budget, and by each account's allowance of changes.
-            Entry::Account(_) => Effect::Joint,
+            Entry::Account(_) | Entry::Network(_) | Entry::Decision(_) => Effect::Joint,
             // The ledger bounds their number. No allowance pays, since a thief could use that up.
             Entry::Rotation(_) | Entry::KeyChange(_) => Effect::Joint,
             // There is one for each cheater, ever.
@@ -193,7 +193,7 @@ impl Judge for LedgerJudge {
         let is_allowed = || self.ledger.allows(&entry).is_ok();
         // The cheaper test comes first, and only a quorum may make us judge a motion.
         let counts = match entry {
-            Entry::Motion(_) | Entry::Account(_) => is_signed() && is_allowed(),
+            _ if entry.is_dear_to_judge() => is_signed() && is_allowed(),
             _ => is_allowed() && is_signed(),
         };
         if !counts {

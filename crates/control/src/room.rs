@@ -364,6 +364,7 @@ mod tests {
             }];
             let key = bidder_key(party(99)).public().clone();
             let mandate = Some(Mandate {
+                suspensions_max: 0,
                 key,
                 first_number: 100,
                 budget,
@@ -372,6 +373,7 @@ mod tests {
                 serial: 0,
                 mandate,
                 revoke_from: None,
+                lifts_suspensions: false,
             };
             Change::Registrar {
                 deployment,

@@ -175,6 +175,7 @@ mod tests {
             offer: None,
         };
         let offer = Offer {
+            network: None,
             parameters,
             span: Span::once(u64::MAX),
             seen: u64::MAX,

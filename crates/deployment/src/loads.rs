@@ -54,7 +54,7 @@ pub(crate) fn recorded_bytes(form: &InputSchema) -> u64 {
     }
     let windows = BACKLOG_ROUNDS * u64::from(form.stages);
     let ends = LOADS_A_POSTING + QUOTAS_MAX * windows;
-    windows * LOADS_A_POSTING * resting_bytes(form) + ends * row_bytes_max(form.parameters, 0)
+    windows * LOADS_A_POSTING * resting_bytes(form) + ends * row_bytes_max(form, 0)
 }
 
 /// In one window's sheets: the row that posts, and a cancellation for it and for each load that is held.
@@ -64,6 +64,6 @@ pub(crate) fn sent_bytes(form: &InputSchema) -> u64 {
     if form.poster.is_none() {
         return 0;
     }
-    row_bytes_max(form.parameters, form.terms_bytes_max())
+    row_bytes_max(form, form.terms_bytes_max())
         + (1 + LOADS_A_POSTING) * CANCELLATION_BYTES
 }

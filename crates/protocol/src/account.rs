@@ -7,7 +7,10 @@
 //! Operators never open what a record has sealed for its devices. They keep it, so that an owner who
 //! has nothing left but the recovery key can begin again.
 
+mod carrier_number;
 mod encoding;
+
+pub use carrier_number::CarrierNumber;
 
 use crate::limits::Quota;
 use bulkhead_primitives::{DeploymentId, Digest, PublicKey, SecretKey, Signature};
@@ -25,6 +28,8 @@ pub const NAME_BYTES_MAX: usize = 64;
 pub const KEY_CHANGES_MAX: usize = 1000;
 /// Where a registrar begins by default. Lower numbers are left for the parties that administrators admit by a bare key.
 pub const FIRST_NUMBER: u32 = 100_000;
+/// What a [`Mandate`] allows by default.
+pub const SUSPENSIONS: u32 = 100;
 pub const APPLICATIONS_IN_A_BATCH: usize = 64;
 /// Of an encoded [`AccountEntry`].
 pub const ENTRY_BYTES_MAX: usize = 192 << 10;
@@ -140,6 +145,8 @@ pub struct Mandate {
     /// The numbers from this one on are the registrar's, with any state or early outputs that they have.
     pub first_number: u32,
     pub budget: Vec<RoleBudget>,
+    /// How many parties it may have [suspended](crate::suspension) at once.
+    pub suspensions_max: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,10 +168,12 @@ pub struct Appointment {
     pub mandate: Option<Mandate>,
     /// Also revokes the parties from this number on that a registrar of any version of the rule has numbered.
     pub revoke_from: Option<u32>,
+    /// Also lifts every suspension.
+    pub lifts_suspensions: bool,
 }
 
 /// Such characters could forge a line of a terminal, or turn the text around.
-fn is_plain(text: &str) -> bool {
+pub(crate) fn is_plain(text: &str) -> bool {
     let is_steering = |it| matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     !text.chars().any(|it| it.is_control() || is_steering(it))
 }
@@ -178,7 +187,7 @@ fn are_distinct<T: Ord>(items: impl IntoIterator<Item = T>) -> bool {
     items.into_iter().all(|item| seen.insert(item))
 }
 
-fn has_signed(key: &KeyBytes, digest: &Digest, signature: &Signature) -> bool {
+pub(crate) fn has_signed(key: &KeyBytes, digest: &Digest, signature: &Signature) -> bool {
     PublicKey::from_bytes(key).is_ok_and(|key| key.verify(digest, signature))
 }
 

@@ -19,6 +19,7 @@ use crate::{
     load::{LoadId, LoadsPart, NewsPart, NewsQuestion},
     log,
     motion::{Program, Schedule},
+    network::{Networks, SignedChange, Verdict},
     page::{PieceName, listing_page_length},
     receipt::Receipt,
     record::Piece,
@@ -29,6 +30,7 @@ use crate::{
     schedules::Schedules,
     shards::ShardPlan,
     sheet::{Refusal, Sheet, SheetId},
+    suspension::Suspension,
     versions::{Reservation, Reserved, VersionRange},
     voucher::VoucherExcerpt,
 };
@@ -163,6 +165,12 @@ pub enum Request {
     IsLost(Shard),
     /// Whether the link's key is an [auditor's](crate::ledger::Ledger::auditor).
     IsAuditor,
+    /// The party's networks. It is answered once they have had so many changes.
+    Networks {
+        at_least: u64,
+    },
+    /// For the log.
+    ChangeNetwork(Box<SignedChange>),
 }
 
 impl Request {
@@ -193,8 +201,9 @@ pub enum Access {
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Interest {
+    /// In a listing, those that are [open](Reach::Open) to all. So all parties get the same pages.
     All,
-    /// The auctions that have the party among their parameters.
+    /// The auctions that have the party among their parameters. A listing adds those that it is invited to.
     NamingMe,
     /// Rising.
     These(Vec<AuctionId>),
@@ -223,6 +232,17 @@ pub struct Listed {
     pub parameters: Vec<u64>,
     /// `None` if the administrators have listed it.
     pub load: Option<LoadId>,
+    pub reach: Reach,
+}
+
+/// Whom an auction is offered to, as one party is told.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reach {
+    Open,
+    /// To a [network](crate::network) that has this party, or is its own.
+    Invited,
+    /// To others. The party is shown neither its parameters nor its load.
+    Hidden,
 }
 
 /// The first [page](Self::length) of the auctions of interest in a range of a
@@ -393,6 +413,11 @@ pub enum Reply {
         request: u32,
     },
     IsAuditor(bool),
+    Networks(Networks),
+    /// To `ChangeNetwork`, with the change's digest.
+    NetworkChange(Digest, Verdict),
+    /// Comes unasked, after the welcome and whenever it changes, if the party has ever been suspended.
+    Suspension(Box<Suspension>),
 }
 
 /// One operator's answer to `Watch`. When all is well there is one, which speaks for every shard.

@@ -71,6 +71,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
     })
     .expect("a committee's keys");
     let offers = InputSpec {
+        barred_by: Default::default(),
         of_group: false,
         stage: 0,
         senders: vec![SenderRole::Role(0)],

@@ -108,6 +108,10 @@ fn golden_vectors_are_unchanged() {
     );
     let appointer = crate::ledger::appointer_digest(sample(), sample());
     vectors.digest("approver of an appointment", appointer);
+    let change = sample::<crate::network::NetworkChange>();
+    vectors.digest("change of a network", change.digest(&GENESIS));
+    let decision = sample::<crate::suspension::Decision>();
+    vectors.digest("decision of a registrar", decision.digest(&GENESIS));
     vectors.digest("name of a request", sample::<registry::Request>().name());
     vectors.digest("name of a lookup", sample::<registry::Lookup>().name());
     vectors.digest("profiles", sample::<registry::DirectoryPage>().digest());

@@ -1,5 +1,7 @@
 //! The shape of a program's inputs: all that it takes to check a sheet without knowing the program.
 
+mod encoding;
+
 use crate::load::STATE_KEYS_A_POSTING;
 use crate::{load::TERMS_BYTES_MAX, sheet::Bid};
 use bulkhead_primitives::Party;
@@ -64,8 +66,7 @@ impl InputSchema {
 
     /// Whether any member of this role may bid in any auction.
     pub fn is_open_to(&self, role: u8) -> bool {
-        let mut inputs = self.inputs.iter();
-        inputs.any(|input| input.senders.contains(&SenderRole::Role(role)))
+        self.inputs_of(role).next().is_some()
     }
 
     /// An auction's key of persistent state, if the program declares one.
@@ -93,6 +94,36 @@ impl InputSchema {
             .iter()
             .map(|&word| parameters.get(word).copied())
             .collect()
+    }
+
+    /// Whether a poster can offer a load to one of its [networks](crate::network) alone.
+    pub fn has_networks(&self) -> bool {
+        self.inputs.iter().any(|input| input.barred_by.poster)
+    }
+
+    /// Whether a party may have to send an input to a round's first auction, without being shown that.
+    pub fn may_hide_first_of_group(&self) -> bool {
+        self.has_networks() && self.inputs.iter().any(|input| input.of_group)
+    }
+
+    /// Whether to be in a network makes any difference to a party of this role.
+    pub fn may_invite(&self, role: u8) -> bool {
+        self.inputs_of(role).any(|input| input.barred_by.poster)
+    }
+
+    /// Whether the registrar may [suspend](crate::suspension) a party of this role.
+    pub fn may_suspend(&self, role: u8) -> bool {
+        self.inputs_of(role).any(|input| input.barred_by.registrar)
+    }
+
+    fn inputs_of(&self, role: u8) -> impl Iterator<Item = &InputSpec> {
+        let inputs = self.inputs.iter();
+        inputs.filter(move |input| input.senders.contains(&SenderRole::Role(role)))
+    }
+
+    /// The most that a load's row has of its network.
+    pub fn network_bytes_max(&self) -> usize {
+        usize::from(self.has_networks()) * crate::network::NAME_BYTES_MAX
     }
 
     /// Whether the program lets this party post auctions.
@@ -199,6 +230,7 @@ impl InputSchema {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "encoding::EncodedSpec", into = "encoding::EncodedSpec")]
 pub struct InputSpec {
     pub stage: u8,
     /// A party may give this input if it is any of these.
@@ -207,8 +239,16 @@ pub struct InputSpec {
     pub slots: u16,
     /// Whether it is given once for a whole group, in the first of its auctions.
     pub of_group: bool,
+    pub barred_by: BarredBy,
     pub plaintext_bytes: usize,
     pub ciphertext_bytes: usize,
+}
+
+/// Who may keep a party's bids for an input from [counting](crate::bars).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct BarredBy {
+    pub poster: bool,
+    pub registrar: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

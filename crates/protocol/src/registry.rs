@@ -3,12 +3,17 @@
 //!
 //! Every request may be repeated. An answer is believed once t + 1 operators give it.
 
-use crate::account::{AccountEntry, AccountRecord, KeyBytes, Mandate, Profile};
+use crate::{
+    account::{AccountEntry, AccountRecord, KeyBytes, Mandate, Profile},
+    suspension::{SignedDecision, SuspensionsView},
+};
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, Shard};
 use serde::{Deserialize, Serialize};
 
 /// How many parties one question to the directory may name, and how many accounts a page covers.
 pub const DIRECTORY_PAGE: usize = 512;
+/// How many accounts a search covers.
+pub const SEARCH_PAGE: usize = 64;
 /// What finding and hashing one profile counts for, against a party's allowance.
 pub const PROFILE_BYTES: usize = 2 << 10;
 
@@ -25,6 +30,10 @@ pub enum Request {
     Directory(DeploymentId, DirectoryRequest),
     /// For a key that has no account to show them.
     Revocations(KeyBytes),
+    /// For the deployment's registrar.
+    Suspensions(DeploymentId),
+    /// For the log. It is answered as `Submit` is.
+    Decide(Box<SignedDecision>),
 }
 
 impl Request {
@@ -46,6 +55,7 @@ pub enum Reply {
     Directory(DirectoryReply),
     /// The key's revoked parties, each with its deployment's name.
     Revocations(Vec<(String, Party)>),
+    Suspensions(SuspensionsView),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +103,10 @@ pub enum Lookup {
     ChangedAfter(u64),
     /// The other sides of the asker's awards in these auctions of a published shard, with their contacts.
     Counterparties(Shard, Vec<AuctionId>),
+    /// The parties, not revoked, of the first few accounts whose company begins with this, or whose carrier number it is.
+    Search(String),
+    /// The parties, not revoked, of the accounts that have these carrier numbers.
+    CarrierNumbers(Vec<String>),
 }
 
 /// Who looks into the directory, and so whose contacts it is shown.
@@ -112,6 +126,8 @@ impl Lookup {
         match self {
             Self::Parties(parties) => parties.len().min(DIRECTORY_PAGE),
             Self::ChangedAfter(_) => DIRECTORY_PAGE,
+            Self::Search(_) => SEARCH_PAGE,
+            Self::CarrierNumbers(numbers) => numbers.len().min(DIRECTORY_PAGE),
             Self::Counterparties(_, auctions) => auctions.len().min(DIRECTORY_PAGE),
         }
     }
@@ -142,7 +158,7 @@ pub struct DirectoryPage {
     pub profiles: Vec<(Party, Profile)>,
     /// For [`Lookup::ChangedAfter`]: the number of the last change that the page covers.
     pub stamp: u64,
-    /// For the same: whether another page may follow.
+    /// For the same, whether another page may follow. For a search, whether more accounts match.
     pub is_full: bool,
 }
 

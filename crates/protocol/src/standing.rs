@@ -11,8 +11,10 @@
 //! A party that has [overdrawn](crate::limits::QUOTAS_MAX) its quota counts as an equivocator in
 //! every auction in which it has a line. Nothing of its stands in the whole round, so it needs no
 //! zeros either, which could be as many as its lines.
+//!
+//! A line that is [barred](crate::bars) is as if it had never been sent.
 
-use crate::input_schema::InputSchema;
+use crate::{bars::AuctionBars, input_schema::InputSchema};
 use bulkhead_primitives::Party;
 use std::collections::BTreeSet;
 
@@ -69,6 +71,25 @@ pub enum Stands<'a, Content> {
 /// bidder order. Returns, rising, those who equivocated on the auction's own inputs or are
 /// `overdrawn`.
 pub fn resolve_in<Content: Copy>(
+    schema: &InputSchema,
+    lines: &[BidEntry<Content>],
+    overdrawn: &BTreeSet<Party>,
+    bars: AuctionBars,
+    stands: impl FnMut(Stands<Content>),
+) -> Vec<Party> {
+    if bars.are_none() {
+        return resolve_admitted(schema, lines, overdrawn, stands);
+    }
+    let counts = |line: &&BidEntry<Content>| {
+        // An input of the group would otherwise get it named in an auction that it must not see.
+        let is_stranger = overdrawn.contains(&line.party) && !bars.shows_to(line.party);
+        !is_stranger && bars.admits(line.party, &schema.inputs[usize::from(line.input)])
+    };
+    let admitted = Vec::from_iter(lines.iter().filter(counts).copied());
+    resolve_admitted(schema, &admitted, overdrawn, stands)
+}
+
+fn resolve_admitted<Content: Copy>(
     schema: &InputSchema,
     lines: &[BidEntry<Content>],
     overdrawn: &BTreeSet<Party>,
@@ -160,7 +181,8 @@ mod tests {
                 content: (),
             });
             let mut zeros = 0;
-            resolve_in(&schema, &lines, &BTreeSet::new(), |stands| {
+            let bars = crate::bars::Bars::default();
+            resolve_in(&schema, &lines, &BTreeSet::new(), bars.of(0), |stands| {
                 zeros += usize::from(matches!(stands, Stands::Zeros { .. }));
             });
             zeros

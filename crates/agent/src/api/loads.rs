@@ -67,6 +67,9 @@ struct Options {
     /// A load runs in no round that is due to close after this time.
     #[param(format = DateTime)]
     expires: Option<String>,
+    /// Offer them to this network alone, or if it is empty to all. By default a reference keeps its last load's network,
+    /// and a new one is open to all.
+    network: Option<String>,
     /// The ids of ended loads whose references are to be tendered again, with commas between them.
     again: Option<String>,
     /// Let a row of a `POST` replace a live load that has other details or terms.
@@ -181,6 +184,7 @@ impl Options {
             is_unusual: self.unusual,
             is_single,
             may_replace: self.replace,
+            needs_members: true,
         };
         Ok((span, intent))
     }
@@ -259,13 +263,18 @@ async fn post(
     let bidder = context.poster().await?;
     let (span, intent) = options.read(is_single)?;
     let reader = bidder.clone();
+    let network = options.network;
     let reading = move || {
         let Parsed { rows, notes } = read(&reader)?;
         if rows.is_empty() {
             return Err(Problem::invalid("there are no loads in it"));
         }
-        let with_span = |(row, it): (_, Result<_, _>)| (row, it.map(|it| (it, span.clone())));
-        let rows = rows.into_iter().map(with_span).collect();
+        let complete = |mut posting: Posting| {
+            posting.network = posting.network.or_else(|| network.clone());
+            (posting, span.clone())
+        };
+        let rows = rows.into_iter().map(|(row, it)| (row, it.map(complete)));
+        let rows = rows.collect();
         let request = Request::of(rows, intent, reader.interface(), reader.client.party())?;
         Ok((request, notes))
     };
@@ -336,7 +345,7 @@ async fn signed_rows(
 
 /// Post, change or cancel many loads
 ///
-/// A CSV file has the columns `reference`, the parameters that a poster chooses, and perhaps `withdraw` and those of the
+/// A CSV file has the columns `reference`, the parameters that a poster chooses, and perhaps `withdraw`, `network` and those of the
 /// poster's own inputs, such as `terms.reserve`. If any row is wrong, none is sent. A row changes the live load of its
 /// reference only with `replace`, and is passed over if that load has ended. So it is safe to send a file again.
 #[utoipa::path(post, path = "/v1/loads", params(Options, Naming), responses(PostingAnswer),
@@ -385,6 +394,7 @@ async fn put_load(
         reference,
         parameters: Some(body.parameters),
         inputs: body.inputs,
+        network: body.network,
     };
     let posting = serde_json::from_slice(&body).map(posting);
     let rows = vec![(0, posting.map_err(|error| error.to_string()))];

@@ -12,6 +12,7 @@ pub mod in_page;
 mod loads;
 #[cfg(not(target_family = "wasm"))]
 pub mod local;
+mod networks;
 mod page_request;
 mod preferences;
 mod problem;
@@ -97,6 +98,7 @@ pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
         .merge(bids::routes())
         .merge(taking_back::routes())
         .merge(loads::routes())
+        .merge(networks::routes())
         .merge(results::routes())
         .merge(rounds::routes())
         .merge(standing::routes())

@@ -68,6 +68,7 @@ impl Bidder {
                 reference: reference.to_string(),
                 parameters: None,
                 inputs: Map::new(),
+                network: None,
             };
             return Ok(listed
                 .filter(|it| it.state.is_live())
@@ -84,7 +85,7 @@ impl Bidder {
                 serde_json::from_str(value.as_deref().unwrap_or_default())?,
             );
         }
-        let load = self.describe_load(reference, &offer.parameters, offer.span)?;
+        let load = self.describe_load(reference, &offer.parameters, offer.span, &offer.network)?;
         Ok(Some(load.row_with(inputs)))
     }
 

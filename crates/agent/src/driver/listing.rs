@@ -4,6 +4,8 @@ use super::{Bidder, ListSource, TIMEOUT};
 use crate::model::{problem::Problem, program::Auction, state::Change};
 use bulkhead_client::{Followed, Listing};
 use bulkhead_primitives::AuctionId;
+use bulkhead_protocol::bidder::Reach;
+use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Bidder {
@@ -125,26 +127,32 @@ impl Bidder {
         let party = self.client.party();
         let shape = interface.parameter_shape();
         let describe = |auction, words: &[u64], is_first: bool| {
+            let reach = self.client.reach_of(round, auction);
+            let hidden = reach == Reach::Hidden;
             let inputs = interface
                 .inputs
                 .iter()
+                .filter(|input| !hidden || input.of_group)
                 .filter(|input| is_first || !input.of_group)
                 .filter(|input| interface.may_give(input, party, 0, words));
             let inputs = inputs.map(|input| input.name.clone()).collect();
             let (load, reference) = self.load_in(round, auction);
             Auction {
                 auction,
-                parameters: interface.words_to_json(&shape, words),
+                parameters: if hidden { Value::Null } else { interface.words_to_json(&shape, words) },
                 inputs,
                 load,
                 reference,
-                is_followed: self.client.follows(words),
+                invited: reach == Reach::Invited,
+ hidden,
+ is_followed: !hidden && self.client.follows(words),
                 first_of_group: first_of_group[&auction],
             }
         };
         listing
             .iter()
             .map(|(auction, words)| describe(*auction, words, firsts.contains(auction)))
+            .filter(|it| !it.hidden || listing.len() > 1)
             .collect()
     }
 

@@ -189,7 +189,7 @@ impl Bidder {
             rows.is_cancelled = pending.row.offer.is_none();
             if let Some(offer) = &pending.row.offer {
                 let version = self.under(pending.window.round).await?;
-                let load = version.describe_load(reference, &offer.parameters, offer.span)?;
+                let load = version.describe_load(reference, &offer.parameters, offer.span, &offer.network)?;
                 rows.posted = Some((load, offer.seen));
             }
         }
@@ -271,6 +271,9 @@ impl Bidder {
         // They would refuse it only after the close.
         if plan.seen + OPEN_ROUNDS < self.calendar().open.round {
             return Err(Problem::unreachable());
+        }
+        if request.needs_members() && is_in_touch {
+            self.check_networks_of(&plan.posts).await?;
         }
         let checking = self.client.check_posts(&plan.posts, plan.seen);
         checking

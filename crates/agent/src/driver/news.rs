@@ -13,6 +13,7 @@ use crate::model::{
 };
 use anyhow::Result;
 use bulkhead_client::LoadUpdate;
+use bulkhead_protocol::network::NetworkName;
 use bulkhead_protocol::{
     ledger::BACKLOG_ROUNDS,
     load::{self, Ending, News, Reference},
@@ -222,7 +223,7 @@ impl Bidder {
                 round: load.posted_in.round,
                 version: load.version,
             }),
-            ..version.describe_load(&load.reference, &load.parameters, load.span)?
+            ..version.describe_load(&load.reference, &load.parameters, load.span, &load.network)?
         })
     }
 
@@ -232,6 +233,7 @@ impl Bidder {
         reference: &Reference,
         parameters: &[u64],
         span: load::Span,
+        network: &Option<NetworkName>,
     ) -> Result<Load> {
         let span = Span {
             first_round: Some(span.first_round),
@@ -241,6 +243,8 @@ impl Bidder {
         };
         let deployment = self.description.deployment.clone();
         let parameters = self.interface().posted_to_json(parameters);
-        Ok(Load::new(reference.clone(), deployment, parameters, span))
+        Ok(Load {
+ network: network.clone(),
+ ..Load::new(reference.clone(), deployment, parameters, span) })
     }
 }

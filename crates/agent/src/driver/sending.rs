@@ -160,7 +160,13 @@ impl Bidder {
         if is_of_group && let Some((&last, _)) = listing.last_key_value() {
             listing = self.listed_among(round, &Vec::from_iter(0..=last)).await?;
         }
-        orders::check(rows, self.interface(), input, self.client.party(), &listing)
+        let orders = orders::check(rows, self.interface(), input, self.client.party(), &listing)?;
+        let is_barred = self.interface().inputs[usize::from(input)].barred_by.registrar;
+        let can_win = orders.iter().any(|it| it.value.is_some());
+        if is_barred && can_win && !dropping::are_drops(&self.client, &orders) {
+            self.check_not_suspended(self.window_of(round, input))?;
+        }
+        Ok(orders)
     }
 
     /// What [`Self::send`] would send.

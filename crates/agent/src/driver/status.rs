@@ -1,6 +1,6 @@
 //! How things stand: whether the cluster answers, and which window takes bids.
 
-use super::{AgentContext, Bidder};
+use super::{AgentContext, Bidder, suspension::Suspension};
 use crate::model::{events::LostRound, history::Feed, state::Market, tokens::Colleague};
 use bulkhead_primitives::{Committee, Time, Window};
 use bulkhead_protocol::timing;
@@ -48,6 +48,8 @@ pub struct Status {
     /// The hash of the present rule, if it has taken the name of one that a refounding lost. Nothing is sent until the
     /// owner accepts it like a successor.
     unaccepted_rule: Option<String>,
+    /// Null unless the registrar has ever suspended this party.
+    suspension: Option<Suspension>,
     /// False for a party that was admitted by a bare key.
     has_account: bool,
     /// Whose token this request had. Null for the owner.
@@ -143,6 +145,7 @@ impl AgentContext {
                     bidder.client.check_rule_accepted().is_err() && bidder.upgrade.offer().is_none()
                 })
                 .map(|bidder| bidder.description.hash.clone()),
+            suspension: bidder.and_then(Bidder::suspension),
             has_account: self.account.is_some(),
             colleague,
         }

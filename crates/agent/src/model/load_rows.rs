@@ -3,7 +3,7 @@
 use super::{
     bids::canonical_value,
     loads::{Effect, Load, LoadState, Loads, Span, UnlistedRows},
-    orders,
+    networks, orders,
     problem::{Complaint, Doubt, Kind, Problem},
 };
 use bulkhead_client::{NewLoad as Offer, Post};
@@ -12,7 +12,7 @@ use bulkhead_language::{
     table::{self, Parsed, Rows},
 };
 use bulkhead_primitives::{Party, Time};
-use bulkhead_protocol::load::Reference;
+use bulkhead_protocol::{load::Reference, network::NetworkName};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +31,8 @@ pub struct NewLoad {
     #[serde(default)]
     #[schema(value_type = Object)]
     inputs: Map<String, Value>,
+    /// As the query's `network`, which it overrides.
+    network: Option<String>,
     /// Instead of parameters. Leaving those out is not enough, lest a slip cancel a load.
     #[serde(default)]
     withdraw: bool,
@@ -57,6 +59,35 @@ pub struct LoadBody {
     #[serde(default)]
     #[schema(value_type = Object)]
     pub inputs: Map<String, Value>,
+    /// As the query's `network`, which it overrides.
+    pub network: Option<String>,
+}
+
+/// Whom a row offers its load to.
+#[derive(Clone, PartialEq)]
+enum Audience {
+    /// As the last load under its reference was, or else to all. So no slip shows a private load to all.
+    AsBefore,
+    All,
+    Network(NetworkName),
+}
+
+impl Audience {
+    fn of(network: Option<&str>) -> Result<Self, String> {
+        match network {
+            None => Ok(Self::AsBefore),
+            Some("") => Ok(Self::All),
+            Some(name) => networks::name(name).map(Self::Network),
+        }
+    }
+
+    fn network(&self, last: Option<&Load>) -> Option<NetworkName> {
+        match self {
+            Self::AsBefore => last?.network.clone(),
+            Self::All => None,
+            Self::Network(name) => Some(name.clone()),
+        }
+    }
 }
 
 /// One row of a request, as the agent has understood it.
@@ -69,6 +100,8 @@ pub struct Row {
     inputs: Map<String, Value>,
     #[serde(skip)]
     post: Post,
+    #[serde(skip)]
+    audience: Audience,
 }
 
 /// What the caller has said that it means.
@@ -82,6 +115,8 @@ pub struct Intent {
     pub is_single: bool,
     /// A row may change a live load. Otherwise a file that is sent again would undo whatever was changed since.
     pub may_replace: bool,
+    /// A network that has nobody in it is taken for a slip.
+    pub needs_members: bool,
 }
 
 pub struct Request {
@@ -135,6 +170,7 @@ pub fn read(
             reference: load.reference.into(),
             parameters: load.parameters,
             inputs: load.inputs,
+            network: load.network,
         })
     };
     let rows = orders::json_rows(text, "loads")?.into_iter();
@@ -148,6 +184,7 @@ impl Load {
             reference: self.reference.to_string(),
             parameters: Some(self.parameters.clone()),
             inputs,
+            network: Some(self.network_text()),
         };
         (posting, self.span.clone())
     }
@@ -200,6 +237,7 @@ impl Row {
             reference,
             parameters: None,
             inputs: Map::new(),
+            audience: Audience::AsBefore,
         }
     }
 
@@ -239,7 +277,9 @@ impl Row {
             return Err(flaws.join("; "));
         };
         read.parameters = Some(interface.posted_to_json(&parameters));
+        read.audience = Audience::of(posting.network.as_deref())?;
         read.post.load = Some(Offer {
+            network: None,
             parameters,
             inputs,
             first_round: span.first_round,
@@ -329,6 +369,10 @@ impl Request {
         }
     }
 
+    pub fn needs_members(&self) -> bool {
+        self.intent.needs_members
+    }
+
     pub fn references(&self) -> impl Iterator<Item = &Reference> {
         self.rows.iter().map(|it| &it.reference)
     }
@@ -381,7 +425,10 @@ impl Request {
         let mut changed = Vec::new();
         let mut unseen = 0;
         let yesterday = yesterday(now);
+        let mut kept_private = 0;
         for row in &self.rows {
+            let last = loads.get(&row.reference, unlisted);
+            let network = row.audience.network(last.as_ref());
             if row.parameters.is_none() {
                 let load = loads.find(&row.reference, unlisted)?;
                 if !load.state.is_live() && load.state != LoadState::Draft {
@@ -394,7 +441,7 @@ impl Request {
             } else if let Some(doubt) = loads.doubt_by_loss(&row.reference, &self.intent.again) {
                 let message = format!("nothing was sent: {doubt}");
                 return Err(Problem::new(Kind::Conflict, message));
-            } else if let Some(load) = loads.get(&row.reference, unlisted) {
+            } else if let Some(load) = last {
                 let is_undone = self.intent.is_single && load.state.is_live();
                 match load.effect_of_posting(&self.intent.again) {
                     Effect::New => plan.new += 1,
@@ -404,6 +451,10 @@ impl Request {
                                 "load {} is live with other details or terms",
                                 row.reference
                             );
+                            changed.push(row.complaint(reason));
+                        }
+                        Some(_) if network != load.network => {
+                            let reason = format!("load {} is live for other carriers", row.reference);
                             changed.push(row.complaint(reason));
                         }
                         Some(terms) if terms.values().any(Value::is_null) && !load.pending => {
@@ -458,7 +509,12 @@ impl Request {
                 wrong.push(row.complaint(format!("load {} has expired already", row.reference)));
             }
             odd.extend(row.oddities(interface, &yesterday));
-            plan.posts.push(row.post.clone());
+            let mut post = row.post.clone();
+            if let Some(load) = &mut post.load {
+                kept_private += usize::from(network.is_some() && row.audience == Audience::AsBefore);
+                load.network = network;
+            }
+            plan.posts.push(post);
             plan.rows.push(row.row);
         }
         if !wrong.is_empty() {
@@ -467,6 +523,11 @@ impl Request {
         if !changed.is_empty() {
             let reason = "nothing was sent, because it would change a live load";
             return Err(Problem::in_doubt(reason, [Doubt::Replace].into(), changed));
+        }
+        if kept_private > 0 {
+            plan.notes.push(format!(
+                "{kept_private} of its loads stay with the network that they had; to offer them to all, give an empty `network`"
+            ));
         }
         if unseen > 0 {
             plan.notes.push(format!(

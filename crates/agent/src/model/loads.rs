@@ -8,7 +8,7 @@ use super::{
     problem::{Kind, Problem},
     spreadsheet::{self, Cells},
 };
-use bulkhead_protocol::load::{self, Ending, Obstacle, Reference, RowRefusal};
+use bulkhead_protocol::{load::{self, Ending, Obstacle, Reference, RowRefusal}, network::NetworkName};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::{
@@ -20,7 +20,7 @@ use utoipa::ToSchema;
 /// So many loads that have ended keep their parameters in memory. The events of the others still have them.
 const ENDED_WHOLE_MAX: usize = 100_000;
 
-pub const FIRST_COLUMNS: [&str; 12] = [
+pub const FIRST_COLUMNS: [&str; 13] = [
     "reference",
     "state",
     "cancel_requested",
@@ -33,6 +33,7 @@ pub const FIRST_COLUMNS: [&str; 12] = [
     "every",
     "id",
     "reason",
+    "network",
 ];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -47,6 +48,10 @@ pub struct Load {
     /// Null once 100,000 later loads have ended.
     pub parameters: Value,
     pub span: Span,
+    /// It is offered to this network alone. A load that is open to all has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub network: Option<NetworkName>,
     pub state: LoadState,
     /// Why it has expired, was refused or is unknown.
     pub reason: Option<String>,
@@ -213,6 +218,7 @@ impl Load {
             deployment,
             parameters,
             span,
+            network: None,
             state: LoadState::Waiting,
             reason: None,
             run: None,
@@ -317,6 +323,11 @@ impl Load {
         words.iter().all(has)
     }
 
+    /// Empty if it is open to all.
+    pub fn network_text(&self) -> String {
+        self.network.as_ref().map(NetworkName::to_string).unwrap_or_default()
+    }
+
     pub fn cells(&self) -> Cells {
         let number = |it: Option<u64>| it.map(|it| it.to_string()).unwrap_or_default();
         let first = [
@@ -332,6 +343,7 @@ impl Load {
             number(self.span.every.map(u64::from)),
             number(self.id),
             self.reason.clone().unwrap_or_default(),
+            self.network_text(),
         ];
         let mut cells = Vec::from_iter(FIRST_COLUMNS.map(String::from).into_iter().zip(first));
         spreadsheet::flatten("parameters".into(), &self.parameters, &mut cells);

@@ -14,6 +14,7 @@ pub mod export;
 pub mod history;
 pub mod load_rows;
 pub mod loads;
+pub mod networks;
 pub mod orders;
 pub mod page;
 pub mod problem;

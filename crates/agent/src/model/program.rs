@@ -45,6 +45,8 @@ pub struct Description {
     pub posted_parameters: Option<Value>,
     /// A CSV file without postings, which has every column. Null if this party may not post.
     posting_csv_template: Option<String>,
+    /// Whether this party can keep networks, and offer a load to one alone.
+    has_networks: bool,
     /// The parameters on which the auctions of a group agree. Empty if a group is a whole round, or there are none.
     pub group_parameters: Vec<String>,
     pub inputs: Vec<Input>,
@@ -118,6 +120,13 @@ pub struct Auction {
     /// If this party has posted it: under what reference.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// Set if it is offered only to a network, which has this party or is its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub invited: bool,
+    /// Set if it is offered to others, and has null for its parameters. It is listed only because it takes the inputs
+    /// of its group.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hidden: bool,
     /// Some are listed although they are not, such as the first of a group.
     #[serde(skip)]
     pub is_followed: bool,
@@ -209,6 +218,7 @@ impl Description {
                     .into_iter()
                     .flat_map(|posting| posting.sentences),
             );
+            assumptions.extend(explanation.barring);
         }
         let may_post = interface.check_poster(party).is_ok();
         Ok(Self {
@@ -223,6 +233,7 @@ impl Description {
             parameters: parameters(interface.parameter_shape()),
             posted_parameters: may_post.then(|| parameters(interface.posted_shape())),
             posting_csv_template: may_post.then(|| table::posting_template(interface)),
+            has_networks: may_post && interface.has_networks(),
             group_parameters: interface
                 .parameter_words()
                 .filter(|(_, words)| interface.is_in_group_key(words.start))

@@ -172,6 +172,7 @@ fn a_public_party_that_may_not_be_the_winner_neither_ends_loads_nor_counts_wins(
             reference: "1".into(),
             parameters: Some(json!({})),
             inputs: Default::default(),
+            network: None,
         };
         let span = loads::Span {
             last_round,

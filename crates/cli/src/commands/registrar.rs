@@ -1,3 +1,5 @@
+mod suspensions;
+
 use super::account::party_name;
 use crate::{
     application::{self, Found},
@@ -11,12 +13,13 @@ use bulkhead_protocol::{
     account::{APPLICATIONS_IN_A_BATCH, Declaration, KeyBytes},
     ledger::Rejection,
     registry::{AccountView, Lookup, Membership, RegistrarView},
+    suspension::Measure,
     timing,
 };
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
-/// Accept applications for accounts, as the registrar that the administrators have named
+/// Accept applications for accounts and suspend carriers, as the registrar that the administrators have named
 ///
 /// The folder comes from `bulkhead bidder HOME init`, which prints the key for `bulkhead admin registrar`. What is
 /// printed is JSON, a line at a time.
@@ -49,6 +52,21 @@ enum Action {
     Budget,
     /// Print the profile of every party that has an account
     List,
+    /// Have a party's bids count for nothing, from the open round on. The rule must say `barred by registrar`
+    Suspend {
+        /// As in carrier-100003
+        party: String,
+        /// The party is shown this
+        #[arg(long, value_name = "TEXT")]
+        reason: String,
+    },
+    /// End a suspension. The party's bids count again from the first round that has no auctions yet
+    Lift {
+        /// As in carrier-100003
+        party: String,
+    },
+    /// Print the suspensions that are in force
+    Suspensions,
 }
 
 struct Applicant {
@@ -87,6 +105,9 @@ pub fn run(
             Action::Accept { files } => registrar.accept(&files).await,
             Action::Budget => registrar.show_budget().await,
             Action::List => registrar.list().await,
+            Action::Suspend { party, reason } => registrar.decide(&party, Measure::Suspend { reason }).await,
+            Action::Lift { party } => registrar.decide(&party, Measure::Lift).await,
+            Action::Suspensions => registrar.show_suspensions().await,
         }
     })
 }

@@ -1,3 +1,5 @@
+mod networks;
+
 use crate::{
     agent_calls::{Agent, items, print_notes, with_agent},
     print, print_line, print_line_and_go_on,
@@ -68,6 +70,8 @@ enum Action {
     Cancel(References),
     /// Post drafts, which are the loads that an earlier release left in this folder
     Resume(References),
+    #[command(flatten)]
+    Networks(networks::Action),
     /// Print what has happened to this party, in order
     Events {
         /// The id of the last event that you have
@@ -90,6 +94,9 @@ struct AddOptions {
     /// The rounds from one auction of a load to its next [default: as many as fill a minute]
     #[arg(long, value_name = "ROUNDS")]
     every: Option<u32>,
+    /// Offer them to this network of yours alone, or with '' to all [default: as the reference's last load was]
+    #[arg(long, value_name = "NAME")]
+    network: Option<String>,
     /// Tender these ended loads once more, by their ids, as in 12,40
     #[arg(long, value_name = "IDS")]
     again: Option<String>,
@@ -132,6 +139,7 @@ pub fn run(Arguments { home, action }: Arguments) -> Result<()> {
         Action::Terms { reference, inputs } => change_terms(agent, reference, inputs).await,
         Action::Cancel(references) => cancel(agent, references).await,
         Action::Resume(references) => resume(agent, references).await,
+        Action::Networks(action) => action.run(agent).await,
         Action::Events { after } => events(agent, *after).await,
     })
 }

@@ -13,6 +13,7 @@ use bulkhead_protocol::{
     genesis::{Cluster, Contact},
     ledger::Rejection,
     registry::{AccountView, DirectoryPage, Lookup, RegistrarView, Reply, Request},
+    suspension::{Decision, Measure, SuspensionsView},
     timing,
 };
 use rand::RngExt;
@@ -188,6 +189,55 @@ impl Registry {
                 views.ok_or(AccountError::Refused(reason))
             }
             outcome => outcome,
+        }
+    }
+
+    /// For the deployment's registrar. `None` as for [`Self::account`].
+    pub async fn suspensions(&self, deployment: DeploymentId) -> Option<SuspensionsView> {
+        let read = |reply: &Reply| match reply {
+            Reply::Suspensions(view) => Some(view.clone()),
+            _ => None,
+        };
+        self.agreed(&Request::Suspensions(deployment), read).await
+    }
+
+    /// Suspends a party with our key, or lifts that. It returns once the log has the decision, or
+    /// another that had the same effect.
+    pub async fn decide(
+        &self,
+        registrar: &RegistrarView,
+        party: Party,
+        measure: Measure,
+    ) -> Result<SuspensionsView, AccountError> {
+        let deployment = registrar.deployment;
+        let mut serial = 0;
+        loop {
+            let Some(view) = self.suspensions(deployment).await else {
+                return Err(AccountError::Refused("that key is not the deployment's registrar".into()));
+            };
+            if view.decisions < serial {
+                // Those who have answered are behind in the log.
+                self.host.sleep(POLL).await;
+                continue;
+            }
+            let mut in_force = view.in_force.iter();
+            let is_suspended = in_force.any(|(of, it)| *of == party && it.until_round.is_none());
+            if serial > 0 && is_suspended == (measure != Measure::Lift) {
+                return Ok(view);
+            }
+            let decision = Decision {
+                deployment,
+                serial: view.decisions,
+                party,
+                measure: measure.clone(),
+            };
+            let signed = decision.sign(&registrar.genesis, &self.key);
+            let reason = self.press(Request::Decide(signed.into())).await;
+            if reason == Rejection::Repeated.to_string() {
+                serial = view.decisions + 1;
+            } else if reason != Rejection::OutOfTurn.to_string() {
+                return Err(AccountError::Refused(reason));
+            }
         }
     }
 

@@ -385,6 +385,10 @@ impl Connection {
                 self.subscription.hear_revocation(self.operator);
                 Some(())
             }
+            Reply::Suspension(suspension) => {
+                self.subscription.hear_suspension(self.operator, *suspension);
+                Some(())
+            }
             Reply::KeyReplaced => {
                 self.subscription.hear_replacement(self.operator);
                 self.rpc.deliver(self.operator, Reply::KeyReplaced);

@@ -55,6 +55,7 @@ async fn open_account_as(
     quota: Quota,
 ) -> (RecoveryCode, AccountRecord) {
     let mandate = Mandate {
+        suspensions_max: 0,
         key: key_of("registrar").public().clone(),
         first_number: ACME.number,
         budget: vec![RoleBudget {
@@ -70,6 +71,7 @@ async fn open_account_as(
             serial: 0,
             mandate: Some(mandate),
             revoke_from: None,
+            lifts_suspensions: false,
         },
     };
     exchange.admin.change(appointment).await.unwrap();

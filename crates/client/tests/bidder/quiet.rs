@@ -244,6 +244,7 @@ fn a_listing_comes_from_one_operator_and_only_once() {
 fn two_cheaters_can_neither_hide_nor_forge_nor_hold_up_an_auction() {
     let honest: Vec<_> = (0..).zip(many_auctions().auctions).collect();
     let listed = |(auction, parameters)| Listed {
+        reach: bulkhead_protocol::bidder::Reach::Open,
         auction,
         parameters,
         load: None,

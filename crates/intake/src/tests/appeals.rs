@@ -551,6 +551,7 @@ fn replace_key(ledger: &mut Ledger) {
     use bulkhead_protocol::account::*;
     let [registrar, recovery, working, old] = [90, 91, 92, 0].map(|it| bidder_key(party(it)));
     let mandate = Mandate {
+        suspensions_max: 0,
         key: registrar.public().clone(),
         first_number: 100,
         budget: vec![RoleBudget {
@@ -564,6 +565,7 @@ fn replace_key(ledger: &mut Ledger) {
         serial: 0,
         mandate: Some(mandate),
         revoke_from: None,
+        lifts_suspensions: false,
     };
     let change = Change::Registrar {
         deployment: 0,

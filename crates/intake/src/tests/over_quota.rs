@@ -182,6 +182,7 @@ fn one_value_in_a_sheet_keeps_it_out_of_the_quota_for_withdrawals() {
     assert!(header.only_withdraws());
 
     let offer = Offer {
+        network: None,
         parameters: Vec::new(),
         span: Span::once(1),
         seen: 0,

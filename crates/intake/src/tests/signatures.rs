@@ -133,11 +133,13 @@ fn replace_key(bench: &mut Bench, new: &SecretKey) -> Party {
     let appointment = Appointment {
         serial: 0,
         mandate: Some(Mandate {
+            suspensions_max: 0,
             key: registrar.public().clone(),
             first_number: 1000,
             budget: vec![budget],
         }),
         revoke_from: None,
+        lifts_suspensions: false,
     };
     let change = Change::Registrar {
         deployment: 0,

@@ -93,6 +93,7 @@ fn false_pages(deployment: &Deployment, shard: Shard) -> Vec<LoadsPage> {
     let form = &deployment.program.form;
     let party = Party::from_word(0);
     let offer = Offer {
+        network: None,
         parameters: vec![0; form.parameters],
         span: Span::once(round + 1),
         seen: round,

@@ -99,6 +99,7 @@ fn a_removed_devices_sheet_is_struck_and_no_registrar_gives_the_party_to_its_thi
 
         let [registrar, phone] = [(); 2].map(|()| SecretKey::generate(random));
         let mandate = Mandate {
+            suspensions_max: 0,
             key: registrar.public().clone(),
             first_number: VICTIM.number,
             budget: vec![RoleBudget {
@@ -112,6 +113,7 @@ fn a_removed_devices_sheet_is_struck_and_no_registrar_gives_the_party_to_its_thi
             serial: 0,
             mandate: Some(mandate),
             revoke_from: None,
+            lifts_suspensions: false,
         };
         cluster
             .admin

@@ -10,7 +10,7 @@ use super::{
 use crate::twelve::protocol as old;
 use bulkhead_deployment::this_release;
 use bulkhead_primitives::{Party, Window, codec};
-use bulkhead_protocol::{limits::Quota, release::FIRST_PROTOCOL, rules::RulePlan, snapshot::Image};
+use bulkhead_protocol::{account::SUSPENSIONS, limits::Quota, release::FIRST_PROTOCOL, rules::RulePlan, snapshot::Image};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -111,6 +111,8 @@ fn deployment(mut old: old::ledger::Deployment, registered: &Registered) -> impl
         registrar.next_number,
     );
     let no_role_limits = NONE;
+    let no_networks = (NONE, NONE, 0u64);
+    let no_suspensions = (0u64, NONE, NONE);
     let first_since_disaster = Window::first(id);
     let last_round = retired.then(|| first_future_round - 1);
     let seals = seals.into_iter();
@@ -130,6 +132,7 @@ fn deployment(mut old: old::ledger::Deployment, registered: &Registered) -> impl
         (first_remembered, first_open, first_future_round),
         first_since_disaster,
         (replaced_before, last_round, refounded),
+        (no_networks, no_suspensions),
     )
 }
 
@@ -148,7 +151,7 @@ fn mandate(old: old::account::Mandate) -> impl Serialize {
     let budget = each(old.budget, |it| {
         (it.name, it.role, it.parties, quota(it.quota))
     });
-    (old.key, old.first_number, budget)
+    (old.key, old.first_number, budget, SUSPENSIONS)
 }
 
 pub fn quota(old: old::limits::Quota) -> Quota {

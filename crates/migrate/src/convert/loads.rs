@@ -33,6 +33,7 @@ pub fn loads(old: &old::ledger::Deployment) -> impl Serialize + use<> {
                 reference: posting.reference.into(),
                 parameters: old.listings[&round][auction as usize].clone(),
                 span: Span::once(round),
+                network: None,
                 posted_in: Window {
                     round: round - 1,
                     ..first

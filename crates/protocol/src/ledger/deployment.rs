@@ -12,7 +12,7 @@ pub use refounding::{CarriedDeployment, CarriedLedger, CarriedParty};
 
 use super::{
     Admission, LISTED_TOO_FAR_AHEAD, Members, Registrar, Rejection, UNUSABLE_NETWORK, loads::Loads,
-    require, require_now, state_keys::StateKeys,
+    networks::AllNetworks, require, require_now, state_keys::StateKeys, suspensions::Suspensions,
 };
 use crate::{
     circuits::{Circuits, CircuitsSerial},
@@ -90,6 +90,8 @@ pub struct Deployment {
     replaced_before: BTreeMap<OperatorId, u64>,
     last_round: Option<u64>,
     refounded: Option<refounding::Refounded>,
+    pub(super) networks: AllNetworks,
+    pub(super) suspensions: Suspensions,
 }
 
 /// How far a window has come.
@@ -143,6 +145,8 @@ impl Deployment {
             replaced_before: BTreeMap::new(),
             last_round: None,
             refounded: None,
+            networks: AllNetworks::default(),
+            suspensions: Suspensions::default(),
         }
     }
 
@@ -635,5 +639,7 @@ impl Deployment {
         self.listings = self.listings.split_off(&self.first_remembered.round);
         self.groups = self.groups.split_off(&self.first_remembered.round);
         self.loads.forget_before(self.first_remembered.round);
+        self.networks.forget_before(self.first_remembered);
+        self.suspensions.forget_before(self.first_remembered);
     }
 }

@@ -13,6 +13,7 @@ use crate::{
     incarnation::{NewIncarnation, Scope},
     load::{LoadsPage, LoadsVote},
     motion::{ApprovedMotion, Change},
+    network::SignedChange,
     party_seal::{LaterKeySeal, PartySeal},
     release::NewRelease,
     resumption::Resumption,
@@ -20,6 +21,7 @@ use crate::{
     seal::{CertifiedSeal, Seal},
     snapshot::Checkpoint,
     stock::Continuation,
+    suspension::SignedDecision,
     voucher::Voucher,
 };
 use bulkhead_mpc_core::Evidence;
@@ -50,12 +52,24 @@ pub enum Entry {
     LaterKeySeal(Signed<LaterKeySeal>),
     Inbox(Signed<NewInbox>),
     Resumption(Resumption),
+    Network(Box<SignedChange>),
+    Decision(Box<SignedDecision>),
+}
+
+impl Entry {
+    /// Whether judging it can cost more than its signatures do.
+    pub fn is_dear_to_judge(&self) -> bool {
+        matches!(
+            self,
+            Self::Motion(_) | Self::Account(_) | Self::Network(_) | Self::Decision(_)
+        )
+    }
 }
 
 impl Ledger {
     /// Takes the next entry of the log.
     pub fn apply(&mut self, entry: &Entry) -> Result<(), Rejection> {
-        if let Entry::Motion(_) | Entry::Account(_) = entry {
+        if entry.is_dear_to_judge() {
             // Judging a motion costs as much as the deployment is large, so only a quorum may make
             // us do it. The same holds for a batch of applications, and its registrar.
             self.require_signed(entry)?;
@@ -101,6 +115,8 @@ impl Ledger {
             Entry::MirrorDrop(drop) => drop.verify(&self.roster),
             Entry::Continuation(vote) => vote.verify(&self.roster),
             Entry::Account(entry) => entry.verify(self.roster.genesis()),
+            Entry::Network(signed) => signed.verify(self.roster.genesis()),
+            Entry::Decision(signed) => signed.verify(self.roster.genesis()),
             Entry::PartySeal(seal) => seal.verify(&self.roster),
             Entry::LaterKeySeal(seal) => seal.verify(&self.roster),
             Entry::LoadsVote(vote) => vote.verify(&self.roster),
@@ -158,6 +174,12 @@ impl Ledger {
             Entry::MirrorDrop(drop) => self.allows_mirror_drop(drop),
             Entry::Seal(certified) => self.allows_seal(certified),
             Entry::Account(entry) => self.allows_account_entry(entry),
+            Entry::Network(signed) => self
+                .known(signed.change.deployment)?
+                .allows_network_change(signed),
+            Entry::Decision(signed) => self
+                .known(signed.decision.deployment)?
+                .allows_decision(signed),
             Entry::PartySeal(seal) => self.allows_party_seal(seal.into()),
             Entry::LaterKeySeal(seal) => self.allows_party_seal(seal.into()),
             Entry::Continuation(vote) => self
@@ -318,6 +340,12 @@ impl Ledger {
                 state.blamed.insert(evidence.accused());
             }
             Entry::Account(entry) => self.add_account_entry(entry),
+            Entry::Network(signed) => {
+                state.deployments[signed.change.deployment as usize].change_network(&signed.change);
+            }
+            Entry::Decision(signed) => {
+                state.deployments[signed.decision.deployment as usize].decide(&signed.decision);
+            }
             Entry::Rotation(signed) => self.add_rotation(&signed.rotation),
             Entry::KeyChange(change) => self.add_key_change(change),
             Entry::PartySeal(seal) => self.add_party_seal(seal),

@@ -11,7 +11,6 @@ mod room;
 mod tests;
 
 use super::{Deployment, Rejection, WindowState, require};
-use crate::bidder::Listed;
 use crate::load::{
     CarriedTerms, Chain, LiveLoad, LoadId, LoadsPage, LoadsVote, RoundLoads, RoundReport,
 };
@@ -121,15 +120,6 @@ impl Deployment {
     /// The load that an auction is a run of.
     pub fn load_in(&self, round: u64, auction: AuctionId) -> Option<LoadId> {
         Some(self.loads_of(round)?.run_of(auction)?.id)
-    }
-
-    /// An auction as bidders are shown it.
-    pub fn listed(&self, round: u64, auction: AuctionId) -> Option<Listed> {
-        Some(Listed {
-            auction,
-            parameters: self.auctions(round).get(auction as usize)?.clone(),
-            load: self.load_in(round, auction),
-        })
     }
 
     /// By rising id, as the latest listing has left them.

@@ -75,7 +75,7 @@ impl Ledger {
             .is_some_and(|logged| logged.sheets.contains(sheet))
     }
 
-    /// Covers all that decides which sheets of a window count: every shard's seals and party seals.
+    /// Covers all that decides which sheets of a window count: every shard's seals and party seals, and who is suspended.
     /// `None` unless the window is agreed and remembered.
     pub fn agreement_digest(&self, window: Window) -> Option<Digest> {
         let deployment = self.deployment(window.deployment)?;
@@ -89,7 +89,11 @@ impl Ledger {
         let shards: Vec<_> = (0..deployment.sharding(window.round).count())
             .map(of_shard)
             .collect();
-        let digest = Digest::of("agreement on a window", &shards);
+        let mut digest = Digest::of("agreement on a window", &shards);
+        let suspended = Vec::from_iter(deployment.suspended_in(window));
+        if !suspended.is_empty() {
+            digest = Digest::of("agreement with suspensions", &(digest, suspended));
+        }
         Some(match self.state.later_key_seals.of_window(window) {
             Some(seals) => Digest::of("agreement with later keys", &(digest, seals)),
             None => digest,

@@ -35,6 +35,8 @@ pub(super) enum Kind {
     LaterKeySeal,
     Inbox,
     Resumption,
+    Network,
+    Decision,
 }
 
 impl Kind {
@@ -71,6 +73,8 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         Some(Kind::Motion) => 64,
         // Each signature comes with its key. The rest pays for adding up the quotas.
         Some(Kind::Account) => 16 + ENTRY_SIGNATURES_MAX.min(entry.len() / (64 + 32)),
+        // One signature, and a network to sort or the suspensions to count. Each goes to every worker.
+        Some(Kind::Network | Kind::Decision) => 16,
         // No node judges one, or votes for a block that has one.
         Some(Kind::Resumption) | None => 1,
     };

@@ -106,6 +106,9 @@ impl Deployment {
             let lowest = self.registrar.next_number.max(mandate.first_number);
             self.registrar.next_number = self.admissions.first_unused_number(lowest);
         }
+        if appointment.lifts_suspensions {
+            self.lift_all_suspensions();
+        }
         if let Some(first) = appointment.revoke_from {
             for party in self.registered_from(first) {
                 self.revoke(party);

@@ -44,6 +44,7 @@ impl CarriedPosting {
         let offer = |parameters| Offer {
             parameters,
             span: Span::once(round + 1),
+            network: None,
             seen: round,
             inputs: Vec::new(),
         };

@@ -22,8 +22,10 @@ pub use report::{
     LoadsPage, LoadsVote, PadName, ReportedPost, ReportedRow, RoundReport, RowTerms, RunEnd,
 };
 pub use round::{LoadRun, RoundLoads, SealedTerms, TermsRow};
+pub(crate) use row::BARE_ROW_BYTES_MAX;
 pub use row::{LoadRow, Offer, row_bytes_max};
 
+use crate::network::NetworkName;
 use bulkhead_primitives::{AuctionId, Party, Time, Window};
 use serde::{Deserialize, Serialize};
 use std::{cmp::Ordering, fmt, sync::Arc};
@@ -152,6 +154,8 @@ pub struct Load {
     pub reference: Reference,
     pub parameters: Vec<u64>,
     pub span: Span,
+    /// `None` if it is open to all.
+    pub network: Option<NetworkName>,
     /// The window of its row. The ledger has had it since the listing of the next round.
     pub posted_in: Window,
     /// That of its row.

@@ -7,7 +7,7 @@
 use super::{
     Offer, PadName, Reference, ReportedPost, ReportedRow, RoundReport, RowTerms, RunEnd, Span,
 };
-use crate::input_schema::InputSchema;
+use crate::{input_schema::InputSchema, network::NetworkName};
 use bulkhead_primitives::{AuctionId, Party, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -49,6 +49,7 @@ struct Shape {
 struct PostShape {
     stage: u8,
     span: Span,
+    network: Option<NetworkName>,
     seen: u64,
     inputs: Vec<u8>,
     is_equivocated: bool,
@@ -59,6 +60,7 @@ impl Shape {
         let shape = |post: &ReportedPost| PostShape {
             stage: post.stage,
             span: post.offer.span,
+            network: post.offer.network.clone(),
             seen: post.offer.seen,
             inputs: post.offer.inputs.clone(),
             is_equivocated: post.is_equivocated,
@@ -320,6 +322,7 @@ impl Unpacker<'_> {
             offer: Offer {
                 parameters,
                 span: shape.span,
+                network: shape.network,
                 seen: shape.seen,
                 inputs: shape.inputs,
             },

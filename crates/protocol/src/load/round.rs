@@ -2,7 +2,7 @@
 //! agreed, so a worker that computes the round late finds what its peers found.
 
 use super::{CarriedTerms, End, LoadId, News};
-use crate::account::KeyBytes;
+use crate::{account::KeyBytes, network::NetworkName};
 use bulkhead_mpc_core::PadStart;
 use bulkhead_primitives::{AuctionId, Party};
 use bytes::Bytes;
@@ -15,6 +15,8 @@ pub struct RoundLoads {
     pub first_auction: AuctionId,
     /// In order of auction, which is that of their ids.
     pub runs: Vec<LoadRun>,
+    /// Of the runs that are by invitation.
+    pub networks: BTreeMap<AuctionId, NetworkName>,
     /// Of the loads that this listing has made and not ended, whenever they run. They are under
     /// pads of the round before.
     pub terms: Vec<SealedTerms>,

@@ -1,12 +1,14 @@
 //! What a sheet says about a load: rules D1 and D2.
 
 use super::{REFERENCE_BYTES_MAX, Reference, Span, TERMS_BYTES_MAX};
-use crate::{input_schema::InputSchema, sheet::Refusal};
+use crate::{input_schema::InputSchema, network::NetworkName, sheet::Refusal};
 use bulkhead_primitives::{Party, Window};
 use serde::{Deserialize, Serialize};
 
 /// What an encoded row can take in a sheet or a page, without its reference, parameters and terms.
 const FIXED_BYTES_MAX: u64 = 160;
+/// The same with its reference.
+pub(crate) const BARE_ROW_BYTES_MAX: u64 = FIXED_BYTES_MAX + REFERENCE_BYTES_MAX as u64;
 const WORD_BYTES_MAX: u64 = 10;
 
 /// Posts a load, in place of any that has its reference, or cancels that one.
@@ -24,6 +26,8 @@ pub struct LoadRow {
 pub struct Offer {
     pub parameters: Vec<u64>,
     pub span: Span,
+    /// It is offered to this network of the poster's alone.
+    pub network: Option<NetworkName>,
     /// The poster has read its [news](super::News) up to that of this round. The row is refused if
     /// its reference may have ended since.
     pub seen: u64,
@@ -36,7 +40,8 @@ impl LoadRow {
     /// About what it takes in memory.
     pub fn weight_bytes(&self) -> usize {
         let offer_bytes = self.offer.as_ref().map_or(0, |offer| {
-            size_of::<Offer>() + size_of_val(offer.parameters.as_slice()) + offer.inputs.len()
+            let name_bytes = offer.network.as_ref().map_or(0, |it| it.as_str().len());
+            size_of::<Offer>() + size_of_val(offer.parameters.as_slice()) + offer.inputs.len() + name_bytes
         });
         size_of::<Self>() + self.reference.as_str().len() + offer_bytes
     }
@@ -71,6 +76,10 @@ impl LoadRow {
         if offer.seen > window.round {
             return Err(Refusal::Malformed);
         }
+        // Under any other rule, the load would be shown to all.
+        if (offer.network.as_ref()).is_some_and(|it| !it.is_well_formed() || !form.has_networks()) {
+            return Err(Refusal::MayNotPost);
+        }
         // The compiler's labels assume that an input comes only from its declared senders.
         let may_give = |input: &u8| form.takes_as_terms(party, *input);
         if !form.allows_posting(party, &offer.parameters) || !offer.inputs.iter().all(may_give) {
@@ -84,7 +93,8 @@ impl LoadRow {
     }
 }
 
-/// What a row with so many words of parameters and bytes of terms can take, in a sheet or in a page.
-pub fn row_bytes_max(words: usize, terms_bytes: usize) -> u64 {
-    FIXED_BYTES_MAX + (REFERENCE_BYTES_MAX + terms_bytes) as u64 + WORD_BYTES_MAX * words as u64
+/// What a row with so many bytes of terms can take, in a sheet or in a page.
+pub fn row_bytes_max(form: &InputSchema, terms_bytes: usize) -> u64 {
+    let other_bytes = form.network_bytes_max() + terms_bytes;
+    BARE_ROW_BYTES_MAX + other_bytes as u64 + WORD_BYTES_MAX * form.parameters as u64
 }

@@ -1,7 +1,7 @@
 //! Answering a bidder's questions about a round's auctions.
 
 use super::Account;
-use bulkhead_primitives::{AuctionId, Window};
+use bulkhead_primitives::{AuctionId, Party, Window};
 use bulkhead_protocol::{
     bidder::{Listed, Reply},
     ledger::{Deployment, WindowState},
@@ -28,7 +28,7 @@ pub fn by_number(
         return None;
     }
     let listing = deployment.auctions(round);
-    let auctions = look_up(deployment, round, &wanted);
+    let auctions = look_up(deployment, round, &wanted, asker.party);
     let epoch = deployment.epoch_of(round);
     let ceiling = deployment.ceiling(asker.party, round);
     let mut strict_quota = deployment.strict_quota(asker.party, round);
@@ -49,11 +49,11 @@ pub fn by_number(
 }
 
 /// Costs nothing for the size of the round.
-fn look_up(deployment: &Deployment, round: u64, wanted: &[AuctionId]) -> Vec<Listed> {
+fn look_up(deployment: &Deployment, round: u64, wanted: &[AuctionId], asker: Party) -> Vec<Listed> {
     if !wanted.is_sorted_by(|earlier, later| earlier < later) {
         return Vec::new();
     }
-    let found = wanted.iter().filter_map(|it| deployment.listed(round, *it));
+    let found = wanted.iter().filter_map(|it| deployment.listed_for(round, *it, asker));
     let page_length = listing_page_length(&deployment.program_of(round).form);
     found.take(page_length).collect()
 }

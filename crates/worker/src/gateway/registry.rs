@@ -8,7 +8,7 @@ use crate::worker::Worker;
 use bulkhead_host::{Incoming, Limits, LinkKind};
 use bulkhead_primitives::{PublicKey, codec};
 use bulkhead_protocol::{
-    account::{APPLICATIONS_IN_A_BATCH, AccountEntry, ENTRY_BYTES_MAX},
+    account::{APPLICATIONS_IN_A_BATCH, ENTRY_BYTES_MAX},
     feed::Report,
     ledger::{Entry, Ledger, Rejection},
     registry::{Onlooker, RegistrarView, Reply, Request},
@@ -72,6 +72,7 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
 fn answer(worker: &Worker, asker: &PublicKey, request: Request) -> Option<Reply> {
     let view = worker.view();
     let ledger = &view.ledger;
+    let submitted = |entry| Reply::Submitted(submit(worker, ledger, entry).map_err(|it| it.to_string()));
     Some(match request {
         Request::Accounts(keys) => {
             let keys = keys.iter().take(APPLICATIONS_IN_A_BATCH);
@@ -85,8 +86,11 @@ fn answer(worker: &Worker, asker: &PublicKey, request: Request) -> Option<Reply>
                 mandate: deployment.registrar().mandate.clone(),
             })
         }
-        Request::Submit(entry) => {
-            Reply::Submitted(submit(worker, ledger, entry).map_err(|it| it.to_string()))
+        Request::Submit(entry) => submitted(Entry::Account(entry)),
+        Request::Decide(signed) => submitted(Entry::Decision(signed)),
+        Request::Suspensions(deployment) => {
+            let deployment = ledger.deployment(deployment).filter(|it| it.has_registrar(asker));
+            Reply::Suspensions(deployment?.suspensions())
         }
         Request::Directory(deployment, request) => {
             let deployment = ledger.deployment(deployment)?;
@@ -101,8 +105,7 @@ fn answer(worker: &Worker, asker: &PublicKey, request: Request) -> Option<Reply>
     })
 }
 
-fn submit(worker: &Worker, ledger: &Ledger, entry: AccountEntry) -> Result<(), Rejection> {
-    let entry = Entry::Account(entry);
+fn submit(worker: &Worker, ledger: &Ledger, entry: Entry) -> Result<(), Rejection> {
     ledger.allows(&entry)?;
     // The control node checks no signature of its own workers'.
     if !ledger.is_signed(&entry) {

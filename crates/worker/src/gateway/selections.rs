@@ -3,7 +3,7 @@
 //! A market's parties ask for much the same pages, so each is encoded and hashed once. An index on
 //! each word of the parameters finds the auctions that a filter admits, or that name a party.
 
-use super::{Account, Gateway, listing};
+use super::{Account, Gateway, invitations::Invitations, listing};
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, codec};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Selection, selection_digest},
@@ -33,6 +33,7 @@ pub struct Selections {
     kept_bytes: usize,
     /// For a round and a word of the parameters: the auctions in the order of that word.
     indexes: BTreeMap<(DeploymentId, u64, usize), Vec<AuctionId>>,
+    invitations: Invitations,
 }
 
 impl Gateway {
@@ -69,7 +70,7 @@ impl Selections {
         let candidates = self.candidates(deployment, selection, asker.party);
         // Looking through them is work, however little it finds.
         asker.charge(candidates.len() * WORD_BYTES);
-        let page = page_of(deployment, selection, candidates);
+        let page = page_of(deployment, selection, candidates, asker.party);
         asker.charge(page.len() * (1 + form.parameters) * WORD_BYTES);
         let frames = Frames::of(name, page);
         // The name of any other selection does not say who asks, or is one party's alone.
@@ -106,9 +107,14 @@ impl Selections {
                 for word in &form.party_words {
                     found.extend(self.having(deployment, round, *word, asker.to_word()));
                 }
+                found.extend(self.invitations.of(deployment, round, asker));
             }
             Interest::All => match self.narrowest_word(deployment, selection) {
-                None => found.extend(selection.range.clone().take(selection.length(form))),
+                None => {
+                    let all = selection.range.clone();
+                    let open = all.filter(|it| !deployment.is_private(round, *it));
+                    found.extend(open.take(selection.length(form)));
+                }
                 Some((word, values)) => {
                     for value in values {
                         found.extend(self.having(deployment, round, word, value));
@@ -175,6 +181,7 @@ fn page_of(
     deployment: &Deployment,
     selection: &Selection,
     mut auctions: Vec<AuctionId>,
+    asker: Party,
 ) -> Vec<Listed> {
     let Selection {
         round,
@@ -183,15 +190,18 @@ fn page_of(
         ..
     } = selection;
     let listing = deployment.auctions(*round);
-    auctions.retain(|it| range.contains(it) && filter.admits(&listing[*it as usize]));
+    // A page of all is kept for other askers, and a filter would tell what a hidden auction has.
+    let only_open = selection.which == Interest::All || !filter.admits_all();
+    let may_have = |auction: &AuctionId| !only_open || !deployment.is_private(*round, *auction);
+    auctions.retain(|it| range.contains(it) && may_have(it) && filter.admits(&listing[*it as usize]));
     auctions.truncate(selection.length(&deployment.program_of(selection.round).form));
     if !filter.admits_all() {
         let first_of = |auction: &AuctionId| deployment.first_of_group(*round, *auction);
-        auctions.extend(BTreeSet::from_iter(auctions.iter().filter_map(first_of)));
+        auctions.extend(BTreeSet::from_iter(auctions.iter().filter_map(first_of).filter(may_have)));
         auctions.sort();
         auctions.dedup();
     }
-    let listed = |auction| deployment.listed(*round, auction);
+    let listed = |auction| deployment.listed_for(*round, auction, asker);
     auctions.into_iter().filter_map(listed).collect()
 }
 

@@ -1,7 +1,7 @@
 //! Telling bidders, unasked, of each change to the calendar: a window that has closed, a new
 //! schedule, a close that an outage has moved, a retirement. Nobody then needs to keep asking.
 //! A bidder is told in the same way which worker takes its sheets, so that it can go there, and
-//! that it is revoked.
+//! that it is revoked or suspended.
 //!
 //! That a window has closed when it was due is no news to a bidder. To say so to all would take the
 //! cores from the clearing, so that calendar is *held*, and shares a write with each bidder's results.
@@ -13,6 +13,7 @@ use bulkhead_primitives::{DeploymentId, Party, Window, codec};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply},
     ledger::Deployment,
+    suspension::Suspension,
 };
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -100,6 +101,7 @@ pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
     if is_revoked(&view, account) {
         news.push(Reply::Revoked);
     }
+    news.extend(suspension(&view, account).map(|it| Reply::Suspension(it.clone().into())));
     for reply in news {
         let frame = codec::encode(&reply);
         account.charge(frame.len());
@@ -153,6 +155,28 @@ fn announce_revocations(gateway: &Gateway, before: &FeedState, now: &FeedState) 
     for account in gateway.accounts.lock().values() {
         if is_revoked(now, account) && !is_revoked(before, account) {
             account.relay(&codec::encode(&Reply::Revoked));
+        }
+    }
+}
+
+fn suspension<'a>(view: &'a FeedState, account: &Account) -> Option<&'a Suspension> {
+    let deployment = view.ledger.deployment(account.deployment)?;
+    deployment.suspension_of(account.party)
+}
+
+/// Tells the bidders that have been suspended between two views, or whose suspension has been lifted.
+fn announce_suspensions(gateway: &Gateway, before: &FeedState, now: &FeedState) {
+    let decisions = |view: &FeedState| -> u64 {
+        view.ledger.deployments().iter().map(Deployment::decisions).sum()
+    };
+    if decisions(before) == decisions(now) {
+        return;
+    }
+    for account in gateway.accounts.lock().values() {
+        if let Some(new) = suspension(now, account)
+            && suspension(before, account) != Some(new)
+        {
+            account.relay(&codec::encode(&Reply::Suspension(new.clone().into())));
         }
     }
 }
@@ -228,6 +252,7 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
         announce_roster(&gateway, &view, &next);
         announce_homes(&gateway, &view, &next);
         announce_revocations(&gateway, &view, &next);
+        announce_suspensions(&gateway, &view, &next);
         shut_out_replaced_keys(&gateway, &view, &next);
         view = next;
     }

@@ -151,6 +151,7 @@ impl Bidder {
         if !matches!(withdrawn, Signed::Nothing(_)) {
             return Ok(withdrawn);
         }
+        self.check_not_suspended(window)?;
         let ahead = self.at_stake_ahead(&market).await?;
         let from = market.clone();
         let beside = ahead.clone();

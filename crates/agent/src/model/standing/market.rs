@@ -117,6 +117,9 @@ impl Market {
     /// The standing bids whose limits it meets, by their places and the oldest first.
     pub fn covering<'a>(&self, lot: &'a Lot) -> &'a [usize] {
         lot.covering.get_or_init(|| {
+            if lot.auction.hidden {
+                return Vec::new();
+            }
             let parameters = &lot.auction.parameters;
             let found = LazyCell::new(|| searched_words(&self.interface, parameters));
             let covers = |&index: &usize| {
@@ -147,7 +150,7 @@ impl Market {
             return Reach::WholeGroup;
         }
         let mut single = inputs.iter().filter(|it| !it.of_group);
-        if input.slots == 1 && single.any(|it| lot.auction.inputs.contains(&it.name)) {
+        if input.slots == 1 && single.any(|it| lot.auction.hidden || lot.auction.inputs.contains(&it.name)) {
             Reach::Nothing
         } else {
             Reach::WholeGroup

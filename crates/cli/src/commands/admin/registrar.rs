@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 use bulkhead_protocol::{
-    account::{Appointment, FIRST_NUMBER, Mandate, RoleBudget},
+    account::{Appointment, FIRST_NUMBER, SUSPENSIONS, Mandate, RoleBudget},
     ledger::{Deployment, Ledger},
     limits::Quota,
     motion::Change,
@@ -31,6 +31,12 @@ pub struct Options {
     /// Fill the budget again, although this operator had no part in the same appointment before
     #[arg(long, requires = "key")]
     refill: bool,
+    /// How many parties it may have suspended at once, under a rule that says `barred by registrar`
+    #[arg(long, value_name = "N", default_value_t = SUSPENSIONS, requires = "key")]
+    suspensions: u32,
+    /// Lift every suspension. This goes with a new appointment or a dismissal, or by itself
+    #[arg(long)]
+    lift_suspensions: bool,
     /// Leave the deployment without a registrar. Its accounts stay
     #[arg(long, conflicts_with = "key")]
     dismiss: bool,
@@ -50,6 +56,9 @@ impl AdminSession {
             None if options.dismiss => self.dismiss(&deployment, options.revoke_from).await?,
             None => Vec::new(),
         };
+        if options.lift_suspensions {
+            lines.push(self.lift_suspensions(&options.deployment).await?);
+        }
         lines.extend(show(&self.ledger().await?, id, &interface));
         Ok(lines.join("\n"))
     }
@@ -62,6 +71,7 @@ impl AdminSession {
         options: &Options,
     ) -> Result<Vec<String>> {
         let mut mandate = Mandate {
+            suspensions_max: options.suspensions,
             key: key.clone(),
             first_number: options.first_number,
             budget: read_budget(&deployment, interface, options)?,
@@ -83,6 +93,7 @@ impl AdminSession {
                 serial,
                 mandate,
                 revoke_from: None,
+                lifts_suspensions: false,
             };
             self.enact(&deployment, change(&deployment, appointment))
                 .await?;
@@ -110,10 +121,29 @@ impl AdminSession {
             serial: registrar.appointments.saturating_sub(1),
             mandate: Some(mandate),
             revoke_from: None,
+            lifts_suspensions: false,
         };
         let ledger = self.ledger().await?;
         let motion = ledger.next_motion(change(deployment, appointment)).id();
         Ok(ledger.was_appointed_without(self.admin.operators(), motion))
+    }
+
+    /// The mandate stays as it is.
+    async fn lift_suspensions(&self, name: &str) -> Result<String> {
+        let (deployment, _) = self.find(name).await?;
+        let in_force = deployment.suspensions().in_force;
+        // An administrator who comes after the others have done it must not start another motion.
+        if in_force.iter().any(|(_, it)| it.until_round.is_none()) {
+            let appointment = Appointment {
+                serial: deployment.registrar().appointments,
+                mandate: deployment.registrar().mandate.clone(),
+                revoke_from: None,
+                lifts_suspensions: true,
+            };
+            self.enact(&deployment, change(&deployment, appointment))
+                .await?;
+        }
+        Ok("every suspension is lifted".into())
     }
 
     async fn dismiss(
@@ -129,6 +159,7 @@ impl AdminSession {
                 serial: registrar.appointments,
                 mandate: None,
                 revoke_from,
+                lifts_suspensions: false,
             };
             self.enact(deployment, change(deployment, appointment))
                 .await?;
@@ -241,8 +272,14 @@ fn set_quotas(
 fn show(ledger: &Ledger, id: DeploymentId, interface: &Interface) -> Vec<String> {
     let deployment = &ledger.deployments()[id as usize];
     let registrar = deployment.registrar();
+    let suspended = deployment.suspensions().in_force.into_iter().map(|(party, it)| {
+        let until = it.until_round.map(|round| format!(" until round {round}"));
+        let party = interface.party_name(party);
+        format!("{party} is suspended{}: {}", until.unwrap_or_default(), it.reason)
+    });
     let Some(mandate) = &registrar.mandate else {
-        return vec![format!("`{}` has no registrar", deployment.name())];
+        let none = format!("`{}` has no registrar", deployment.name());
+        return [none].into_iter().chain(suspended).collect();
     };
     let number = ledger.first_unused_number(registrar.next_number);
     let quotas = mandate.budget.iter().map(|it| {
@@ -260,6 +297,7 @@ fn show(ledger: &Ledger, id: DeploymentId, interface: &Interface) -> Vec<String>
         counts(mandate)
     )];
     lines.extend(describe(interface, &Vec::from_iter(quotas)));
+    lines.extend(suspended);
     lines
 }
 

@@ -69,6 +69,9 @@ pub struct Again {
     /// Replace live loads that have other details or terms
     #[arg(long)]
     replace: bool,
+    /// Offer them to this network of yours alone, or with '' to all [default: as the reference's last load was]
+    #[arg(long, value_name = "NAME")]
+    network: Option<String>,
     /// Nothing needs this any more
     #[arg(long, hide = true)]
     unrecorded: bool,
@@ -78,6 +81,7 @@ pub struct Again {
 struct Query {
     first_round: Option<u64>,
     again: Option<String>,
+    network: Option<String>,
     replace: bool,
     unusual: bool,
 }
@@ -148,6 +152,7 @@ impl Session<'_> {
             again: again.ids(agent, &rows).await?,
             // Only a file can be an old one.
             replace: again.replace || file.is_none(),
+            network: again.network.clone(),
             unusual,
         };
         let path = format!("/v1/loads?{}", serde_urlencoded::to_string(query)?);

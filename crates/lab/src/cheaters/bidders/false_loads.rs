@@ -13,6 +13,7 @@ use rand::seq::IteratorRandom;
 pub fn once(rogue: &Rogue, number: u64, parameters: Option<Vec<u64>>) -> LoadRow {
     let round = rogue.header.shard.window.round;
     let offer = |parameters| Offer {
+        network: None,
         parameters,
         span: Span::once(round + 1),
         seen: round,

@@ -1,5 +1,6 @@
 //! The ledger's rules for an [`AccountEntry`]: AC1 and AC2 of `docs/protocol/governance.md`.
 
+mod labels;
 mod numbers;
 mod reading;
 mod store;
@@ -80,7 +81,8 @@ impl Ledger {
         require(
             !bidders.any(|it| self.is_replaced_key(&it.key)),
             "an account has replaced one of these keys",
-        )
+        )?;
+        self.require_no_accounts_number(change.bidders())
     }
 
     pub(super) fn note_admissions(&mut self, change: &Change) {
@@ -188,6 +190,7 @@ impl Ledger {
         let mut registrar = deployment.registrar.clone();
         let mut bidders = Vec::new();
         let mut claimed = BTreeSet::new();
+        self.require_own_carrier_numbers(&acceptance.declarations)?;
         for declaration in &acceptance.declarations {
             let adopted = self.allows_application(deployment, declaration)?;
             let record = &declaration.record;
@@ -196,7 +199,7 @@ impl Ledger {
             require(keys.all(|key| claimed.insert(key)), KEY_IN_USE)?;
             let newcomers = &record.keys[usize::from(adopted.is_some())..];
             let keys = Vec::from_iter(record.keys.iter().map(|it| it.key).chain(adopted));
-            let number = self.number_of_applicant(deployment, &keys, &bidders);
+            let number = self.number_of_applicant(deployment, &keys, &bidders)?;
             let admitted = registrar.spend(self, deployment, newcomers, number)?;
             if admitted.is_empty() {
                 require_a_party(deployment, &keys)?;

@@ -1,9 +1,11 @@
 //! One number for each account, in all its roles and deployments: rule AC8 of
 //! `docs/protocol/governance.md`. Rules rely on it to keep a broker off its own load.
+//! And one account for each carrier number: rule AC10.
 
+use super::store::KeyUse;
 use crate::{
-    account::KeyBytes,
-    ledger::{Deployment, Ledger, Rejection, require_now},
+    account::{AccountRecord, CarrierNumber, Declaration, KeyBytes},
+    ledger::{Deployment, Ledger, Rejection, require, require_now},
     motion::Bidder,
 };
 use std::collections::BTreeSet;
@@ -28,25 +30,91 @@ impl Ledger {
         deployment: &Deployment,
         keys: &[KeyBytes],
         batch: &[Bidder],
-    ) -> Option<u32> {
+    ) -> Result<Option<u32>, Rejection> {
         if let Some(number) = registered_number(deployment, keys) {
-            return Some(number);
+            return Ok(Some(number));
         }
         let members = &deployment.admissions;
-        let first_number = deployment.registrar.mandate.as_ref()?.first_number;
-        let is_for_it = |number: &u32| {
+        let mandate = deployment.registrar.mandate.as_ref();
+        let first_number = mandate.map_or(0, |it| it.first_number);
+        let is_free = |number: &u32| {
             let mut namesakes = members
                 .with_number(*number)
                 .filter_map(|it| members.get(it));
-            // A lower one may be meant for somebody else, and have outputs or state.
-            *number >= first_number
-                && namesakes.all(|it| keys.contains(&it.key.to_bytes()))
+            namesakes.all(|it| keys.contains(&it.key.to_bytes()))
                 && batch.iter().all(|it| it.party.number != *number)
         };
         let chosen = keys.iter().filter_map(|it| members.with_key_bytes(it));
+        // A lower one may be meant for somebody else, and have outputs or state.
+        let mut chosen = chosen.map(|it| it.number).filter(|it| *it >= first_number);
+        if let Some(number) = chosen.find(is_free) {
+            return Ok(Some(number));
+        }
+        // Only an earlier release can have given it to another party here. The account then gets a new one.
         let others = self.deployments().iter();
-        let elsewhere = others.filter_map(|it| registered_number(it, keys));
-        chosen.map(|it| it.number).chain(elsewhere).find(is_for_it)
+        let own = others.filter_map(|it| registered_number(it, keys)).find(is_free);
+        let is_admitted = keys.iter().any(|it| members.with_key_bytes(it).is_some());
+        require_now(
+            is_admitted || own.is_none_or(|it| it >= first_number),
+            "the account's number is below those that this registrar gives out. The administrators can lower --first-number",
+        )?;
+        Ok(own.filter(|it| *it >= first_number))
+    }
+
+    /// Otherwise one number would mean two companies, and its account would need a second.
+    pub(super) fn require_no_accounts_number(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
+        let owner = |key: &KeyBytes| {
+            let (_, record) = self.account_with(key, KeyUse::Working)?;
+            Some(record.recovery_key)
+        };
+        let deployments = self.deployments().iter();
+        for deployment in deployments.filter(|it| it.registrar.next_number > 0) {
+            let members = &deployment.admissions;
+            for bidder in bidders {
+                let namesakes = members.with_number(bidder.party.number);
+                let mut namesakes = namesakes.filter_map(|it| members.get(it));
+                let is_anothers = namesakes.any(|it| {
+                    it.registered_at.is_some()
+                        && owner(&it.key.to_bytes()) != owner(&bidder.key.to_bytes())
+                });
+                require(!is_anothers, "that number is an account's, in every role and rule")?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Accounts that an earlier release has let share a carrier number keep it.
+    pub(super) fn require_own_carrier_numbers(
+        &self,
+        batch: &[Declaration],
+    ) -> Result<(), Rejection> {
+        const TAKEN: &str = "another account has that carrier number. If it is this company's and its recovery code is lost, the administrators can revoke it first";
+        let number_of = |record: &AccountRecord| CarrierNumber::of(&record.profile.carrier_number);
+        let mut claimed = Vec::<CarrierNumber>::new();
+        for Declaration { record, .. } in batch {
+            let Some(number) = number_of(record) else {
+                continue;
+            };
+            let old = self.account_with(&record.recovery_key, KeyUse::Recovery);
+            let keeps_it = old.is_some_and(|(_, old)| {
+                number_of(&old).as_ref() == Some(&number) && self.is_trading(&old)
+            });
+            let mut holders = self.accounts_numbered(&number).into_iter();
+            let is_taken = holders.any(|it| it.recovery_key != record.recovery_key && self.is_trading(&it))
+                || claimed.iter().any(|it| number.could_mean(it));
+            require_now(keeps_it || !is_taken, TAKEN)?;
+            claimed.push(number);
+        }
+        Ok(())
+    }
+
+    /// Whether any party of the account is not revoked.
+    fn is_trading(&self, record: &AccountRecord) -> bool {
+        self.deployments().iter().any(|deployment| {
+            let keys = record.keys.iter();
+            let mut parties = keys.filter_map(|it| deployment.admissions.with_key_bytes(&it.key));
+            parties.any(|party| !deployment.is_revoked(party))
+        })
     }
 }
 

@@ -1,10 +1,10 @@
 //! What the ledger tells of accounts. All ledgers of one height give the same answers.
 
-use super::store::KeyUse;
+use super::{labels, store::KeyUse};
 use crate::{
-    account::{KeyBytes, Profile},
+    account::{AccountRecord, CarrierNumber, KeyBytes, Profile},
     ledger::{Deployment, Ledger},
-    registry::{AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership, Onlooker},
+    registry::{AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership, Onlooker, SEARCH_PAGE},
 };
 use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 
@@ -120,6 +120,18 @@ impl Ledger {
             }
             // Only the shard's results say who those are.
             Lookup::Counterparties(..) => {}
+            Lookup::Search(text) => {
+                let mut found = self.search(text);
+                page.is_full = found.len() > SEARCH_PAGE;
+                found.truncate(SEARCH_PAGE);
+                page.profiles = deployment.trading_parties(found);
+            }
+            Lookup::CarrierNumbers(numbers) => {
+                let numbers = numbers.iter().take(DIRECTORY_PAGE);
+                let numbers = numbers.filter_map(|it| CarrierNumber::of(it));
+                let found = numbers.flat_map(|it| self.accounts_numbered(&it));
+                page.profiles = deployment.trading_parties(found);
+            }
             Lookup::ChangedAfter(stamp) => {
                 page.stamp = *stamp;
                 let changed = self.state.accounts.changed_after(*stamp);
@@ -144,9 +156,48 @@ impl Ledger {
         }
         page
     }
+
+    /// The accounts whose carrier number this one could mean.
+    pub(super) fn accounts_numbered(&self, number: &CarrierNumber) -> Vec<AccountRecord> {
+        let label = labels::of_number(number);
+        let is_meant = |record: &AccountRecord| {
+            CarrierNumber::of(&record.profile.carrier_number).is_some_and(|it| number.could_mean(&it))
+        };
+        let alike = self.state.accounts.labelled(label..=label);
+        alike.take(SEARCH_PAGE).filter(is_meant).collect()
+    }
+
+    /// More than a page only if it has left some out.
+    fn search(&self, text: &str) -> Vec<AccountRecord> {
+        let number = CarrierNumber::of(text);
+        let mut found = number.map_or_else(Vec::new, |it| self.accounts_numbered(&it));
+        let start = labels::plain_name(text);
+        let named = self.state.accounts.labelled(labels::of_names_from(&start));
+        for record in named.take(SEARCH_PAGE + 1) {
+            let name = labels::plain_name(&record.profile.company);
+            if name.starts_with(&start) && !found.contains(&record) {
+                found.push(record);
+            }
+        }
+        found
+    }
 }
 
 impl Deployment {
+    fn trading_parties(
+        &self,
+        accounts: impl IntoIterator<Item = AccountRecord>,
+    ) -> Vec<(Party, Profile)> {
+        let mut found = Vec::new();
+        for record in accounts {
+            let keys = record.keys.iter();
+            let parties = keys.filter_map(|it| self.admissions.with_key_bytes(&it.key));
+            let trading = parties.filter(|party| !self.is_revoked(*party));
+            found.extend(trading.map(|party| (party, record.profile.clone())));
+        }
+        found
+    }
+
     pub fn has_registrar(&self, key: &PublicKey) -> bool {
         let mandate = self.registrar.mandate.as_ref();
         mandate.is_some_and(|it| it.key == *key)

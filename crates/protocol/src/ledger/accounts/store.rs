@@ -2,12 +2,13 @@
 //!
 //! There may be half a million. So copies share all that a change leaves alone, and records stay encoded.
 
+use super::labels::{self, Label};
 use crate::account::{AccountRecord, KeyBytes};
 use bulkhead_primitives::{DeploymentId, codec};
 use bytes::Bytes;
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync, VectorSync};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 /// Its account keeps it, and so does its party.
 const REPLACED_KEY_BYTES: usize = 80;
@@ -20,6 +21,7 @@ pub(in crate::ledger) struct Accounts {
     all: VectorSync<Account>,
     by_key: RedBlackTreeSetSync<(KeyBytes, KeyUse, Place)>,
     by_stamp: RedBlackTreeMapSync<u64, Place>,
+    by_label: RedBlackTreeSetSync<(Label, Place)>,
     key_changes: u64,
     weight_bytes: u64,
 }
@@ -62,15 +64,18 @@ impl Account {
         (self.record.len() + self.replaced_keys.len() * REPLACED_KEY_BYTES) as u64
     }
 
-    fn keys(&self) -> Vec<(KeyBytes, KeyUse)> {
+    /// What it is found by.
+    fn keys_and_labels(&self) -> (Vec<(KeyBytes, KeyUse)>, Vec<Label>) {
+        let mut own_labels = Vec::new();
         let mut keys = Vec::from_iter(self.replaced_keys.iter().map(|it| (*it, KeyUse::Replaced)));
         if let Some(record) = self.record() {
             keys.push((record.recovery_key, KeyUse::Recovery));
             keys.extend(record.new_recovery_key.map(|it| (it, KeyUse::Recovery)));
             keys.extend(record.keys.iter().map(|it| (it.key, KeyUse::Working)));
             keys.extend(record.devices.iter().map(|it| (it.key, KeyUse::Device)));
+            own_labels.extend(labels::of(&record.profile));
         }
-        keys
+        (keys, own_labels)
     }
 }
 
@@ -82,6 +87,16 @@ impl Accounts {
 
     pub(super) fn with_key(&self, key: &KeyBytes, used_as: KeyUse) -> Option<&Account> {
         self.all.get(self.place_of(key, used_as)? as usize)
+    }
+
+    /// In the order of their labels.
+    pub(super) fn labelled(
+        &self,
+        labels: RangeInclusive<Label>,
+    ) -> impl Iterator<Item = AccountRecord> + use<'_> {
+        let (first, last) = labels.into_inner();
+        let found = self.by_label.range((first, Place::MIN)..=(last, Place::MAX));
+        found.filter_map(|(_, place)| self.all[*place as usize].record())
     }
 
     pub(super) fn weight_bytes(&self) -> u64 {
@@ -120,7 +135,11 @@ impl Accounts {
             return self.push(account);
         };
         let old = &self.all[place as usize];
-        for (key, used_as) in old.keys() {
+        let (keys, labels) = old.keys_and_labels();
+        for label in labels {
+            self.by_label.remove_mut(&(label, place));
+        }
+        for (key, used_as) in keys {
             self.by_key.remove_mut(&(key, used_as, place));
         }
         self.by_stamp.remove_mut(&old.stamp);
@@ -136,7 +155,11 @@ impl Accounts {
     }
 
     fn index(&mut self, place: Place, account: &Account) {
-        for (key, used_as) in account.keys() {
+        let (keys, labels) = account.keys_and_labels();
+        for label in labels {
+            self.by_label.insert_mut((label, place));
+        }
+        for (key, used_as) in keys {
             self.by_key.insert_mut((key, used_as, place));
         }
         self.by_stamp.insert_mut(account.stamp, place);

@@ -35,11 +35,13 @@ fn appoint(ledger: &mut Ledger, registrar: Option<&str>, revoke_from: Option<u32
     let appointment = Appointment {
         serial: ledger.deployments()[0].registrar.appointments,
         mandate: registrar.map(|name| Mandate {
+            suspensions_max: 0,
             key: key(name).public().clone(),
             first_number: FIRST_NUMBER,
             budget: vec![budget("carrier", 0), budget("shipper", 1)],
         }),
         revoke_from,
+        lifts_suspensions: false,
     };
     let change = Change::Registrar {
         deployment: 0,

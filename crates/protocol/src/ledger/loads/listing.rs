@@ -289,6 +289,7 @@ impl Deployment {
             reference: row.reference.clone(),
             parameters: post.offer.parameters.clone(),
             span: post.offer.span,
+            network: post.offer.network.clone(),
             posted_in: Window {
                 deployment: self.id,
                 round: sent_in,
@@ -419,6 +420,9 @@ impl Deployment {
                 poster: load.poster,
                 is_last: load.span.next_run(Some(run)).is_none(),
             });
+            if let Some(name) = &load.network {
+                made.networks.insert(auction, name.clone());
+            }
             if self.takes_carried_rows(round) {
                 made.carried_terms.add(load, auction);
             }

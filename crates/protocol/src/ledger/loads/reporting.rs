@@ -5,7 +5,7 @@ use crate::{
     ledger::Deployment,
     limits::QUOTAS_MAX,
     load::{
-        LoadRow, LoadsPage, PadName, Reference, ReportedPost, ReportedRow, RoundReport, RowTerms,
+        BARE_ROW_BYTES_MAX, LoadRow, LoadsPage, PadName, Reference, ReportedPost, ReportedRow, RoundReport, RowTerms,
         row_bytes_max,
     },
     sheet::CheckedSheet,
@@ -158,11 +158,11 @@ impl Deployment {
                 posts = posts.saturating_add(each.saturating_mul(count));
             }
         }
-        let post_bytes = row_bytes_max(form.parameters, form.terms_bytes_max());
+        let post_bytes = row_bytes_max(form, form.terms_bytes_max());
         let posts_bytes = posts.saturating_mul(post_bytes * u64::from(form.stages));
         // Each live load can have been run, and cancelled.
         let live = self.loads.live.values().map(Vec::len).sum::<usize>() as u64;
-        let live_bytes = live * (RoundReport::RUN_END_BYTES_MAX + row_bytes_max(0, 0));
+        let live_bytes = live * (RoundReport::RUN_END_BYTES_MAX + BARE_ROW_BYTES_MAX);
         LoadsPage::count_max(posts_bytes.saturating_add(live_bytes))
     }
 }

@@ -128,6 +128,7 @@ struct Ask {
 impl Ask {
     fn row(&self, round: u64) -> LoadRow {
         let offer = |parameters| Offer {
+            network: None,
             parameters,
             span: self.span.unwrap_or(Span::once(round + 1)),
             seen: self.seen.unwrap_or(round),

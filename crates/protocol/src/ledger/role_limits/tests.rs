@@ -46,6 +46,7 @@ fn appoint(serial: u64, quota: Quota) -> Change {
         quota,
     };
     let mandate = Mandate {
+        suspensions_max: 0,
         key: bidder_key(party(99)).public().clone(),
         first_number: 1000,
         budget: [(0, "carrier"), (1, "shipper")].map(budget).into(),
@@ -56,6 +57,7 @@ fn appoint(serial: u64, quota: Quota) -> Change {
             serial,
             mandate: Some(mandate),
             revoke_from: None,
+            lifts_suspensions: false,
         },
     }
 }

@@ -452,6 +452,7 @@ async fn evaluate(
         .ok_or(CannotCompute::ListingForgotten)?;
     let pads = Arc::new(output_keys.pads(live.window, &view));
     let overdrawn = table.overdrawn().clone();
+    table.bar(view.deployment(server.deployment).bars(live.window));
     // A view holds the seeds of every epoch, which must go when they are erased.
     drop(view);
 

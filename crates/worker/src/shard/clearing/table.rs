@@ -25,6 +25,7 @@ use bulkhead_host::{DiskError, Spool};
 use bulkhead_mpc_core::{PadCache, PadStart, Rows};
 use bulkhead_primitives::{AuctionId, Party, Window};
 use bulkhead_protocol::{
+    bars::Bars,
     input_schema::{InputSchema, InputSpec},
     motion::Program,
     resting::{RESTING_VERSION, RestingRow},
@@ -99,6 +100,7 @@ pub struct Counted {
     pages: Arc<[TakenPage]>,
     /// For each fragment that the table has.
     counts: Arc<[bool]>,
+    bars: Arc<Bars>,
 }
 
 /// Turns fragments into lines.
@@ -116,6 +118,7 @@ pub struct UnresolvedBatch {
     counts: Option<Arc<[bool]>>,
     /// None of their bids stands.
     overdrawn: BTreeSet<Party>,
+    bars: Arc<Bars>,
     auctions: Vec<Auction>,
     lines: Vec<BidRows>,
     /// Of any one auction, or with groups of all.
@@ -363,6 +366,7 @@ impl Table {
         let empty_lot = || UnresolvedBatch {
             sharer: self.sharer.clone(),
             counts: None,
+            bars: Arc::default(),
             overdrawn: overdrawn.clone(),
             auctions: Vec::new(),
             lines: Vec::new(),
@@ -447,6 +451,7 @@ impl Table {
             counted: Counted {
                 pages: self.pages.into(),
                 counts: counts.into(),
+                bars: Arc::default(),
             },
         })
     }
@@ -476,7 +481,8 @@ impl Counted {
         let mut builder = ParticipationBuilder::default();
         self.visit(|fragment| {
             let auctions = fragment.rows.iter().map(|row| row.bid.auction);
-            builder.add(fragment.party, auctions);
+            let is_shown = |auction: &AuctionId| self.bars.of(*auction).shows_to(fragment.party);
+            builder.add(fragment.party, auctions.filter(is_shown));
         })?;
         Ok(builder.finish())
     }
@@ -495,6 +501,10 @@ impl AgreedTable {
                 self.auctions[place] = BidRows::default();
             }
         }
+    }
+
+    pub fn bar(&mut self, bars: Bars) {
+        self.counted.bars = Arc::new(bars);
     }
 
     pub fn counted(&self) -> Counted {
@@ -569,6 +579,7 @@ impl AgreedTable {
             UnresolvedBatch {
                 sharer: self.sharer.clone(),
                 counts: counts.clone(),
+                bars: self.counted.bars.clone(),
                 overdrawn: overdrawn.clone(),
                 auctions,
                 lines,
@@ -600,8 +611,9 @@ impl UnresolvedBatch {
             for bids in &mut batch.inputs {
                 bids.counts.push(0);
             }
+            let bars = self.bars.of(auction.number);
             lines.in_parts(inputs, counts, |part| {
-                let equivocators = resolve_in(schema, &part.lines, &self.overdrawn, |stands| {
+                let equivocators = resolve_in(schema, &part.lines, &self.overdrawn, bars, |stands| {
                     let line = match stands {
                         Stands::Sent(line) => line,
                         Stands::Zeros { party, input } => {

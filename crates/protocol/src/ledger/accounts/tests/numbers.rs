@@ -48,11 +48,13 @@ impl Market {
         let appointment = Appointment {
             serial: self.deployment(deployment).registrar.appointments,
             mandate: first_number.map(|first_number| Mandate {
+                suspensions_max: 0,
                 key: key("registrar").public().clone(),
                 first_number,
                 budget: vec![budget(0), budget(1)],
             }),
             revoke_from,
+            lifts_suspensions: false,
         };
         self.enact(Change::Registrar {
             deployment,
@@ -218,6 +220,7 @@ fn only_who_had_no_part_in_an_appointment_is_late_for_it() {
         serial: 1,
         mandate: market.deployment(OLD).registrar.mandate.clone(),
         revoke_from: None,
+        lifts_suspensions: false,
     };
     let change = Change::Registrar {
         deployment: OLD,

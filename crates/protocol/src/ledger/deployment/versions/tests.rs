@@ -51,6 +51,7 @@ fn close(ledger: &mut Ledger, postings: u64) -> Window {
             reference: (10 * round + index).into(),
             version: 1,
             offer: Some(Box::new(Offer {
+                network: None,
                 parameters: vec![party(0).to_word()],
                 span: Span {
                     last_round: round + 2,

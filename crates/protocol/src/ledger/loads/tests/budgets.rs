@@ -255,6 +255,7 @@ fn a_registrars_budget_is_promised_what_its_parties_will_take() {
     }];
     let key = bidder_key(party(99)).public().clone();
     let mandate = Some(Mandate {
+        suspensions_max: 0,
         key,
         first_number: 100,
         budget,
@@ -263,6 +264,7 @@ fn a_registrars_budget_is_promised_what_its_parties_will_take() {
         serial: 0,
         mandate,
         revoke_from: None,
+        lifts_suspensions: false,
     };
     enact(
         &mut ledger,

@@ -62,6 +62,7 @@ fn a_roles_limit_must_leave_room_for_the_registrars_budget() {
         quota: planned.newcomers[0].1,
     };
     let mandate = Mandate {
+        suspensions_max: 0,
         key: fixtures::bidder_key(fixtures::party(0)).public().clone(),
         first_number: 1000,
         budget: vec![budget],
@@ -70,6 +71,7 @@ fn a_roles_limit_must_leave_room_for_the_registrars_budget() {
         serial: 0,
         mandate: Some(mandate),
         revoke_from: None,
+        lifts_suspensions: false,
     };
     enact(
         &mut ledger,

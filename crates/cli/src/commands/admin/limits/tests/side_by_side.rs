@@ -79,11 +79,13 @@ fn budget_for(admission: &Change) -> Change {
     let appointment = Appointment {
         serial: 0,
         mandate: Some(Mandate {
+            suspensions_max: 0,
             key,
             first_number: 0,
             budget,
         }),
         revoke_from: None,
+        lifts_suspensions: false,
     };
     Change::Registrar {
         deployment: 1,
