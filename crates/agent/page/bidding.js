@@ -48,6 +48,8 @@ export class Bidding {
   // Those that this party may give in this window.
   #inputs = [];
   #auctions = null;
+  // A round's first auction takes what is given for the whole round, even from those who are not shown it.
+  #hiddenFirst = [];
   #relistAt = 0;
   #isListing = false;
   #isRetired = false;
@@ -201,13 +203,16 @@ export class Bidding {
 
   async #relist(round) {
     this.#isListing = true;
-    const auctions = await call(`rounds/${round}/auctions?unchecked=${!this.#isConnected}`).catch(() => null);
+    const listed = await call(`rounds/${round}/auctions?unchecked=${!this.#isConnected}`).catch(() => null);
+    const auctions = listed?.filter((it) => !it.hidden);
     if (round !== this.#window.round) return;
     this.#isListing = false;
     if (!auctions) return;
     if (auctions.length > 0 && this.#isConnected) this.#relistAt = performance.now() + RELIST_MS;
     const isShown = (it, place) => it.auction === this.#auctions[place].auction;
-    if (auctions.length === this.#auctions?.length && auctions.every(isShown)) return;
+    const isAlike = listed.length - auctions.length === this.#hiddenFirst.length;
+    if (isAlike && auctions.length === this.#auctions?.length && auctions.every(isShown)) return;
+    this.#hiddenFirst = listed.filter((it) => it.hidden).map((it) => ({ ...it, parameters: {} }));
     this.#auctions = auctions;
     this.#search.limits.offer(auctions);
     this.#openGroups();
@@ -228,6 +233,7 @@ export class Bidding {
     const due = this.#program.inputs.filter((input) => input.mine && input.stage === window.stage);
     this.#inputs = due.filter((input) => !isAnswer(this.#program, input));
     this.#auctions = this.#chosen = this.#revision = null;
+    this.#hiddenFirst = [];
     this.#forms = new Map();
     this.#bids = new Map();
     this.#checkedAt = this.#shownCheckedAt = null;
@@ -256,7 +262,7 @@ export class Bidding {
     fill(this.#reminders);
     const cards = [];
     for (const input of this.#inputs.filter((it) => it.of_group)) {
-      const firsts = this.auctions.filter((auction) => auction.inputs.includes(input.name));
+      const firsts = [...this.#hiddenFirst, ...this.auctions].filter((auction) => auction.inputs.includes(input.name));
       if (firsts.length > 0) cards.push(this.#groupCard(input, firsts));
     }
     fill(this.#groups, cards).hidden = cards.length === 0;
@@ -355,7 +361,7 @@ export class Bidding {
   #row(auction) {
     const bids = this.#bidsIn(auction.auction);
     const cells = [
-      make("button.link", { ariaLabel: `Auction ${auction.auction}` }, String(auction.auction)),
+      [make("button.link", { ariaLabel: `Auction ${auction.auction}` }, String(auction.auction)), auction.invited && make("div.faint", "invited")],
       ...cellsOf(auction.parameters, this.#program.parameters),
       bids && summary(bids, this.#needed).map((part) => make("div", part)),
     ];
@@ -377,6 +383,7 @@ export class Bidding {
     const fact = ([name, value]) => make("div", make("dt", inWords(name)), make("dd", show(value)));
     const parameters = make("dl.facts", Object.entries(this.#parametersOf(auction)).map(fact));
     if (auction.load != null) parameters.append(fact(["load no.", String(auction.load)]));
+    if (auction.invited) parameters.append(fact(["offered to", "approved carriers only"]));
     const hasTerms = auction.reference != null && this.#inputsOf(auction).some((it) => it.with_posting);
     const own = hasTerms && make("p.faint", "“My loads” shows what you have sealed with it. What you send here replaces that.");
     const forms = [...this.#forms.values()].map((form) => form.element);

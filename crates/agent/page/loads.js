@@ -179,6 +179,7 @@ export class Loads {
     const name = [
       make(reference.length > SHORT_REFERENCE ? "b.long" : "b.whole", reference),
       id !== null && make("div.faint", { title: "The number by which carriers know it" }, `no.\u00a0${id}`),
+      load.network && make("div.faint", `only ${load.network}`),
       !isCurrent && make("div.faint", `${deployment}: ${show(parameters)}`),
     ];
     const details = cellsOf(isCurrent ? parameters : null, this.#program.posted_parameters);

@@ -5,6 +5,7 @@ import { Awards } from "./awards.js";
 import { Bidding } from "./bidding.js";
 import { Colleagues } from "./colleagues.js";
 import { Confirming } from "./confirming.js";
+import { Networks } from "./networks.js";
 import { News } from "./news.js";
 import { OwnAccount } from "./own-account.js";
 import { fill, isAnswer, make, names, pips, roundName, timeLeft } from "./parts.js";
@@ -90,7 +91,9 @@ function tradingViews(needed) {
   tabOf("confirming").hidden = !confirming;
   tabOf("standing").hidden = !standing;
   tabOf("posting").hidden = !posting;
-  return [board, confirming, standing, posting].filter(Boolean);
+  const networks = program.has_networks && new Networks(byId("networks"));
+  tabOf("networks").hidden = !networks;
+  return [board, confirming, standing, posting, networks].filter(Boolean);
 }
 
 function identity(colleague) {
@@ -102,6 +105,11 @@ function identity(colleague) {
 
 function showTrouble(heading, advice) {
   fill(byId("trouble"), make("strong", heading), " ", advice).hidden = !heading;
+}
+
+function suspended({ from_round: from, until_round: until, reason }) {
+  const end = until === null ? "Ask the exchange about it." : `It is lifted, and your bids count again from round ${until}.`;
+  return ["The exchange has suspended you.", [`None of your bids counts from round ${from} on, even if it is saved. The reason: `, make("q", reason), ` ${end}`]];
 }
 
 function showStatus(status) {
@@ -124,6 +132,7 @@ function showStatus(status) {
     `What was saved before stands until you change it. If somebody else could act for you, look through your bids, answers and loads up to round ${status.key_from_round}.`,
   ];
   if (window?.round < status.key_from_round) troubles.connected = removal;
+  if (status.suspension?.in_force) troubles.connected = suspended(status.suspension);
   showTrouble(...(troubles[cluster] ?? []));
   if (views && byId("identity").textContent !== identity(colleague)) fill(byId("identity"), identity(colleague));
   const words = { connected: `${connected} of ${total} operators`, connecting: "Connecting…" }[cluster];

@@ -7,6 +7,7 @@ import { call, stringify } from "./api.js";
 import { announce } from "./failures.js";
 import { Fields, inWords } from "./fields.js";
 import { canChange, isLive, namesOf, pathOfLoad, takesBids } from "./loads.js";
+import { NetworkChoice } from "./network-choice.js";
 import { brief, fill, make, sentence, withCode } from "./parts.js";
 import { ask, checkPrices } from "./questions.js";
 import { WRONG_VALUE, outcomeBox, send } from "./sending.js";
@@ -82,6 +83,7 @@ export class PostingForm {
   #parameters;
   #details = make("div.stack");
   #terms;
+  #network = new NetworkChoice("all carriers");
   #span = new SpanFields(() => this.#label());
   #button = make("button.primary");
   #outcome = outcomeBox();
@@ -102,7 +104,7 @@ export class PostingForm {
       make("div.fields", fields.labels),
     ]);
     const reference = make("label", "reference", this.#reference, make("small", "Your own name for it, such as PO-4711. Only you see it."));
-    fill(this.#details, make("h3", "details", make("small.faint", " (public)")), make("div.fields", this.#parameters.labels, reference));
+    fill(this.#details, make("h3", "details", make("small.faint", " (public)")), make("div.fields", this.#parameters.labels, reference), this.#network.element);
     const onsubmit = (/** @type {Event} */ event) => {
       event.preventDefault();
       this.#post();
@@ -147,6 +149,7 @@ export class PostingForm {
     const canAmend = this.#isAmending && load && !load.cancel_requested && takesBids(load, window);
     if (load && (canAmend || canChange(load, window))) {
       this.#parameters.fillUntouched(load.parameters);
+      if (!this.#network.isTouched) this.#network.show(load.network);
       for (const { input, fields } of this.#terms) fields.fillUntouched(load.inputs[input.name]);
       return this.#span.follow(this.#spanOf(load));
     }
@@ -194,6 +197,8 @@ export class PostingForm {
     this.#suggest();
     if (load) this.#reference.value = load.reference;
     this.#parameters.value = load?.parameters;
+    // The next load is for the same carriers as the last, so that no slip shows it to all.
+    this.#network.reset(load ? load.network : this.#network.value);
     for (const { input, fields } of this.#terms) fields.value = load?.inputs[input.name];
     this.#span.show(null);
     fill(this.#outcome);
@@ -301,6 +306,8 @@ export class PostingForm {
     const content = this.#content();
     const span = this.#span.query;
     const isNew = this.#changing === null;
+    // A menu that is hidden has let the user choose nothing, so the reference keeps the network that it had.
+    const network = this.#network.element.hidden ? null : { network: this.#network.value };
     const isAmending = this.#isAmending;
     if (isAmending && this.#terms.every((it) => it.fields.isEmpty))
       return void fill(this.#outcome, make("p.bad", "Nothing was sent, because the boxes are empty."));
@@ -310,7 +317,7 @@ export class PostingForm {
     const path = pathOfLoad(reference);
     const request = isAmending
       ? { path: `${path}/terms`, body: stringify(content.inputs) }
-      : { path, body: stringify(content), query: { ...span, ...consent } };
+      : { path, body: stringify(content), query: { ...span, ...network, ...consent } };
     const change = { what: `Your load ${reference}`, outcome: this.#outcome, method: "PUT", ...request };
     const sent = await send({ ...change, recover: (problem) => this.#askAfterLoss(change, problem) });
     if (!sent) return;

@@ -53,6 +53,7 @@ export interface Program {
   parameters: RecordSchema;
   posted_parameters: RecordSchema | null;
   posting_csv_template: string | null;
+  has_networks: boolean;
   inputs: Input[];
   outputs: { name: string; public: boolean; may_count_wins: boolean; schema: Schema }[];
 }
@@ -78,6 +79,7 @@ export interface Status {
   loads_revision: number;
   successor: string | null;
   unaccepted_rule: string | null;
+  suspension: { in_force: boolean; from_round: number; until_round: number | null; reason: string } | null;
   has_account: boolean;
   colleague: Colleague | null;
 }
@@ -87,6 +89,17 @@ export interface Account {
   devices: { name: string; is_this: boolean }[];
   parties: { deployment: string; party: string; revoked: boolean }[];
   removals_in_force: boolean;
+}
+
+export interface NetworkSummary {
+  name: string;
+  size: number;
+}
+
+export interface DirectoryEntry {
+  party: string;
+  company: string | null;
+  carrier_number: string | null;
 }
 
 export interface Colleague {
@@ -169,6 +182,7 @@ export interface Load {
   /** By name. One that was sealed on another device is null. */
   inputs: Values;
   span: Span;
+  network?: string;
   state: "draft" | "waiting" | "open" | "awarded" | "expired" | "cancelled" | "refused" | "ran" | "unknown";
   reason: string | null;
   run: Run | null;

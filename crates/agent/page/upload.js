@@ -2,6 +2,7 @@
 
 /** @import { Child, Value } from "./types.js" */
 
+import { NetworkChoice } from "./network-choice.js";
 import { count, fill, make, show, withCode } from "./parts.js";
 import { ask } from "./questions.js";
 import { outcomeBox, send } from "./sending.js";
@@ -40,6 +41,7 @@ export class Upload {
   #outcome = outcomeBox();
   /** Only loads have one, since they are for no round in particular. */
   #span;
+  #network;
 
   /** @param {UploadOptions} options */
   constructor(options) {
@@ -50,6 +52,7 @@ export class Upload {
       this.#submit();
     };
     this.#span = options.noun === "load" ? new SpanFields(() => this.#label()) : null;
+    this.#network = this.#span && new NetworkChoice("all carriers, unless a row says otherwise");
     const href = `data:text/csv;charset=utf-8,${encodeURIComponent(template)}`;
     const link = make("a", { href, download: fileName }, "Download an empty one");
     const words = make("div", make("h2", heading), make("p.faint", advice, " ", link, "."));
@@ -60,6 +63,7 @@ export class Upload {
       words,
       warning,
       this.#file,
+      this.#network?.element,
       this.#span?.element,
       this.#button,
       this.#outcome,
@@ -95,7 +99,8 @@ export class Upload {
     // A browser will not send a file that was mended after it was chosen.
     this.#file.value = "";
     const outcome = this.#outcome;
-    const span = this.#span?.query;
+    const network = this.#network?.value;
+    const span = this.#span && { ...this.#span.query, ...(network && { network }) };
     const path = pathOf(round);
     const what = span ? "Your upload of loads" : `Your upload to round ${round}`;
     const change = { what, outcome, method: "POST", path, body: file };

@@ -28,7 +28,7 @@ use bulkhead_protocol::{
     resting::{LoadRecord, RESTING_VERSION},
     results::AuctionResult,
     series,
-    sheet::{Sheet, SheetId},
+    sheet::{Bid, Sheet, SheetId},
     shuffle::{Participation, ParticipationBuilder},
     standing::{BidEntry, Stands, resolve_in},
 };
@@ -53,6 +53,12 @@ pub struct Findings {
     pub windows: u64,
     pub sheets: u64,
     pub bids: u64,
+    /// Those of them that counted for nothing, since their party was not invited or was suspended.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub barred_bids: u64,
+    /// Whom the registrar had suspended in some window.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub suspended: BTreeSet<String>,
     pub results: u64,
     #[serde(rename = "named")]
     pub blamed: Vec<String>,
@@ -62,6 +68,10 @@ pub struct Findings {
     /// The shards whose voucher is not in the log. Those of the last window are left out, since a
     /// voucher is made after its window is published.
     pub unvouched: Vec<Unvouched>,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// A shard's results for which the log has no voucher.
@@ -198,6 +208,7 @@ impl Auditor {
                 .thinly_held
                 .extend(thinly_held(shard, ledger, engine));
         }
+        self.counted.count_barred(window, deployment, engine);
         self.loads
             .check_window(window, replay, deployment, engine)?;
         crate::state::check(window, engine, &mut self.state_keys)
@@ -324,6 +335,25 @@ impl LoadsSoFar {
 }
 
 impl Findings {
+    /// The sheets have been inspected, so each bid is for an input of the rule.
+    fn count_barred(&mut self, records: &[Record], deployment: &Deployment, engine: &Engine) {
+        let window = records[0].shard().window;
+        let bars = deployment.bars(window);
+        let inputs = &deployment.program_of(window.round).form.inputs;
+        for Sheet { header, .. } in records.iter().flat_map(|it| &it.sheets) {
+            let is_barred = |bid: &&Bid| {
+                let input = &inputs[usize::from(bid.input)];
+                !bid.withdrawn && !bars.of(bid.auction).admits(header.party, input)
+            };
+            self.barred_bids += header.bids.iter().filter(is_barred).count() as u64;
+        }
+        let names = bars
+            .suspended
+            .iter()
+            .map(|it| engine.interface().party_name(*it));
+        self.suspended.extend(names);
+    }
+
     fn count(&mut self, shard: &Record, engine: &Engine) {
         self.sheets += shard.sheets.len() as u64;
         self.bids += shard
@@ -462,8 +492,16 @@ fn check_shuffle<'a>(
             }
             lines.sort_unstable();
             let schema = &deployment.program_of(shard.window.round).form;
-            check_guilt(shard.window, result, &lines, overdrawn, bars, schema, engine)
-                .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
+            check_guilt(
+                shard.window,
+                result,
+                &lines,
+                overdrawn,
+                bars,
+                schema,
+                engine,
+            )
+            .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
         }
         bidders.push(participation.finish());
     }

@@ -159,9 +159,14 @@ impl Client {
     /// Keeps what t + 1 operators vouch for.
     async fn keep(&self, round: u64, auctions: Vec<Listed>) {
         let mut stand_in = None;
-        if auctions.first().is_some_and(|it| it.auction == 0 && it.reach == Reach::Hidden) {
+        if auctions
+            .first()
+            .is_some_and(|it| it.auction == 0 && it.reach == Reach::Hidden)
+        {
             let form = &self.rule_of(round).await.program.form;
-            stand_in = form.may_hide_first_of_group().then(|| vec![0; form.parameters]);
+            stand_in = form
+                .may_hide_first_of_group()
+                .then(|| vec![0; form.parameters]);
         }
         if let Some(known) = self.0.listings.lock().get_mut(&round) {
             known.keep(auctions);
@@ -201,7 +206,9 @@ impl Client {
     /// only for loads that are being listed, and a little for an auction that some operator has.
     pub async fn listed_among(&self, round: u64, auctions: &[AuctionId]) -> Listing {
         if let Some((_, found)) = self.recall(round, auctions)
-            && auctions.iter().all(|it| found.contains_key(it) || self.is_hidden(round, *it))
+            && auctions
+                .iter()
+                .all(|it| found.contains_key(it) || self.is_hidden(round, *it))
         {
             return found;
         }
@@ -269,7 +276,8 @@ impl Client {
             let Some((epoch, found)) = self.recall(round, auctions) else {
                 continue;
             };
-            let is_denied = |it: &&AuctionId| !found.contains_key(it) && !self.is_hidden(round, **it);
+            let is_denied =
+                |it: &&AuctionId| !found.contains_key(it) && !self.is_hidden(round, **it);
             if let Some(denied) = missing.iter().find(is_denied)
                 && *denied < self.count_with_due_loads(round).await
             {

@@ -18,7 +18,9 @@ const PAUSES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum NetworkError {
     /// The rule has no networks.
-    #[error("the rule shows every load to all, since none of its inputs says `barred by` its poster")]
+    #[error(
+        "the rule shows every load to all, since none of its inputs says `barred by` its poster"
+    )]
     NotInRule,
     /// With the ledger's reason.
     #[error("{0}")]
@@ -45,7 +47,10 @@ impl Client {
             shown.sort_by_key(|it| std::cmp::Reverse(it.changes));
             repeated(shown, committee.one_honest()).cloned()
         };
-        let inquiry = self.0.rpc.ask_all(&Request::Networks { at_least }, is_answer);
+        let inquiry = self
+            .0
+            .rpc
+            .ask_all(&Request::Networks { at_least }, is_answer);
         let networks = inquiry.pausing(PAUSES).until(judge).await;
         self.note_network_changes(networks.changes);
         networks

@@ -392,7 +392,8 @@ impl Setting {
             return Err("the program has no such input".into());
         };
         // A round's first auction takes the inputs of the group from those who are not invited to it.
-        if auction == 0 && !input.of_group && self.client.reach_of(window.round, 0) == Reach::Hidden {
+        if auction == 0 && !input.of_group && self.client.reach_of(window.round, 0) == Reach::Hidden
+        {
             return Err("auction 0 is not offered to this party".into());
         }
         if input.stage != window.stage {

@@ -64,6 +64,5 @@ pub(crate) fn sent_bytes(form: &InputSchema) -> u64 {
     if form.poster.is_none() {
         return 0;
     }
-    row_bytes_max(form, form.terms_bytes_max())
-        + (1 + LOADS_A_POSTING) * CANCELLATION_BYTES
+    row_bytes_max(form, form.terms_bytes_max()) + (1 + LOADS_A_POSTING) * CANCELLATION_BYTES
 }

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod added_shard;
+mod bars;
 mod batches;
 mod cheaters;
 mod circuits;

@@ -35,7 +35,9 @@ impl Measure {
     pub fn check(&self) -> Result<(), &'static str> {
         match self {
             Self::Suspend { reason }
-                if reason.trim().is_empty() || reason.len() > TEXT_BYTES_MAX || !is_plain(reason) =>
+                if reason.trim().is_empty()
+                    || reason.len() > TEXT_BYTES_MAX
+                    || !is_plain(reason) =>
             {
                 Err("the reason must be one line of 1 to 200 bytes")
             }
@@ -79,7 +81,11 @@ impl SignedDecision {
     /// Whether the key that it names has signed it. The ledger says if that is the registrar's.
     #[must_use]
     pub fn verify(&self, genesis: &Digest) -> bool {
-        has_signed(&self.registrar, &self.decision.digest(genesis), &self.signature)
+        has_signed(
+            &self.registrar,
+            &self.decision.digest(genesis),
+            &self.signature,
+        )
     }
 }
 

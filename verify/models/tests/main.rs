@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod bars;
 mod checkpoints;
 mod consensus_epochs;
 mod disowning;

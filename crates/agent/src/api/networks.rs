@@ -67,7 +67,10 @@ fn name_in(text: &str) -> Result<NetworkName, Problem> {
 #[utoipa::path(get, path = "/v1/directory", params(Search), responses(
     (status = OK, description = "Up to 64", body = Found),
 ))]
-async fn search_directory(State(context): Shared, Query(Search { search }): Query<Search>) -> Answer<Found> {
+async fn search_directory(
+    State(context): Shared,
+    Query(Search { search }): Query<Search>,
+) -> Answer<Found> {
     if search.len() > TEXT_BYTES_MAX {
         return Err(Problem::invalid("a search has 200 bytes at most"));
     }
@@ -91,7 +94,10 @@ async fn list_networks(State(context): Shared) -> Answer<Vec<NetworkSummary>> {
     (status = OK, description = "As the next round will take it", body = Network),
     (status = NOT_FOUND, description = "There is no such network", body = Problem),
 ))]
-async fn network(State(context): Shared, Path(NetworkPath { name }): Path<NetworkPath>) -> Answer<Network> {
+async fn network(
+    State(context): Shared,
+    Path(NetworkPath { name }): Path<NetworkPath>,
+) -> Answer<Network> {
     let bidder = context.keeper_of_networks().await?;
     Ok(Json(bidder.network(&name_in(&name)?).await?))
 }

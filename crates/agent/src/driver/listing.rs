@@ -139,13 +139,17 @@ impl Bidder {
             let (load, reference) = self.load_in(round, auction);
             Auction {
                 auction,
-                parameters: if hidden { Value::Null } else { interface.words_to_json(&shape, words) },
+                parameters: if hidden {
+                    Value::Null
+                } else {
+                    interface.words_to_json(&shape, words)
+                },
                 inputs,
                 load,
                 reference,
                 invited: reach == Reach::Invited,
- hidden,
- is_followed: !hidden && self.client.follows(words),
+                hidden,
+                is_followed: !hidden && self.client.follows(words),
                 first_of_group: first_of_group[&auction],
             }
         };

@@ -189,7 +189,12 @@ impl Bidder {
             rows.is_cancelled = pending.row.offer.is_none();
             if let Some(offer) = &pending.row.offer {
                 let version = self.under(pending.window.round).await?;
-                let load = version.describe_load(reference, &offer.parameters, offer.span, &offer.network)?;
+                let load = version.describe_load(
+                    reference,
+                    &offer.parameters,
+                    offer.span,
+                    &offer.network,
+                )?;
                 rows.posted = Some((load, offer.seen));
             }
         }

@@ -33,7 +33,10 @@ impl AgentContext {
     pub async fn keeper_of_networks(&self) -> Result<Arc<Bidder>, Problem> {
         let bidder = self.poster().await?;
         if !bidder.interface().has_networks() {
-            return Err(Problem::new(Kind::Forbidden, NetworkError::NotInRule.to_string()));
+            return Err(Problem::new(
+                Kind::Forbidden,
+                NetworkError::NotInRule.to_string(),
+            ));
         }
         Ok(bidder)
     }
@@ -44,10 +47,15 @@ impl AgentContext {
         let in_use = {
             let state = self.store.state();
             let mut loads = state.market.loads.all(&unlisted);
-            loads.find(|it| it.state.is_live() && !it.cancel_requested && it.network.as_ref() == Some(name))
+            loads.find(|it| {
+                it.state.is_live() && !it.cancel_requested && it.network.as_ref() == Some(name)
+            })
         };
         if let Some(load) = in_use {
-            let reason = format!("nothing was done, because load {} is still offered to that network", load.reference);
+            let reason = format!(
+                "nothing was done, because load {} is still offered to that network",
+                load.reference
+            );
             return Err(Problem::new(Kind::Conflict, reason));
         }
         if !bidder.own_networks().await?.by_name.contains_key(name) {
@@ -101,7 +109,9 @@ impl Bidder {
     ) -> Result<NetworkSummary, Problem> {
         let mut found = BTreeMap::new();
         for numbers in list.carrier_numbers().chunks(DIRECTORY_PAGE) {
-            let page = self.client.directory(Lookup::CarrierNumbers(numbers.into()));
+            let page = self
+                .client
+                .directory(Lookup::CarrierNumbers(numbers.into()));
             found.extend(self.in_time(page).await?.profiles);
         }
         let given = list.resolve(&found, |it| self.may_invite(it), self.interface())?;
@@ -134,7 +144,9 @@ impl Bidder {
 
     /// A load that is offered to nobody would run, and never be awarded.
     pub(super) async fn check_networks_of(&self, posts: &[Post]) -> Result<(), Problem> {
-        let named = posts.iter().filter_map(|it| it.load.as_ref()?.network.as_ref());
+        let named = posts
+            .iter()
+            .filter_map(|it| it.load.as_ref()?.network.as_ref());
         let named = BTreeSet::from_iter(named);
         if named.is_empty() || !self.interface().has_networks() {
             return Ok(());
@@ -143,10 +155,14 @@ impl Bidder {
         for name in named {
             let reason = match networks.by_name.get(name) {
                 None => no_such(name),
-                Some(it) if it.parties().is_empty() => format!("your network `{name}` has nobody in it"),
+                Some(it) if it.parties().is_empty() => {
+                    format!("your network `{name}` has nobody in it")
+                }
                 Some(_) => continue,
             };
-            return Err(Problem::invalid(format!("nothing was sent, because {reason}")));
+            return Err(Problem::invalid(format!(
+                "nothing was sent, because {reason}"
+            )));
         }
         Ok(())
     }
@@ -158,7 +174,10 @@ impl Bidder {
             None => Lookup::Search(text.into()),
         };
         let page = self.in_time(self.client.directory(lookup)).await?;
-        let found = page.profiles.into_iter().filter(|(party, _)| self.may_invite(*party));
+        let found = page
+            .profiles
+            .into_iter()
+            .filter(|(party, _)| self.may_invite(*party));
         let entry = |(party, profile)| DirectoryEntry::new(self.interface(), party, Some(profile));
         Ok(Found {
             parties: found.map(entry).collect(),

@@ -244,7 +244,8 @@ impl Bidder {
         let deployment = self.description.deployment.clone();
         let parameters = self.interface().posted_to_json(parameters);
         Ok(Load {
- network: network.clone(),
- ..Load::new(reference.clone(), deployment, parameters, span) })
+            network: network.clone(),
+            ..Load::new(reference.clone(), deployment, parameters, span)
+        })
     }
 }

@@ -161,7 +161,9 @@ impl Bidder {
             listing = self.listed_among(round, &Vec::from_iter(0..=last)).await?;
         }
         let orders = orders::check(rows, self.interface(), input, self.client.party(), &listing)?;
-        let is_barred = self.interface().inputs[usize::from(input)].barred_by.registrar;
+        let is_barred = self.interface().inputs[usize::from(input)]
+            .barred_by
+            .registrar;
         let can_win = orders.iter().any(|it| it.value.is_some());
         if is_barred && can_win && !dropping::are_drops(&self.client, &orders) {
             self.check_not_suspended(self.window_of(round, input))?;

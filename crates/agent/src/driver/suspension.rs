@@ -36,7 +36,9 @@ impl Bidder {
         let Some(suspension) = self.client.suspension().filter(|it| it.covers(window)) else {
             return Ok(());
         };
-        let until = suspension.until_round.map(|round| format!(" until round {round}"));
+        let until = suspension
+            .until_round
+            .map(|round| format!(" until round {round}"));
         let reason = format!(
             "nothing was sent, because the registrar has suspended this party{}: {}",
             until.unwrap_or_default(),

@@ -454,7 +454,8 @@ impl Request {
                             changed.push(row.complaint(reason));
                         }
                         Some(_) if network != load.network => {
-                            let reason = format!("load {} is live for other carriers", row.reference);
+                            let reason =
+                                format!("load {} is live for other carriers", row.reference);
                             changed.push(row.complaint(reason));
                         }
                         Some(terms) if terms.values().any(Value::is_null) && !load.pending => {
@@ -511,7 +512,8 @@ impl Request {
             odd.extend(row.oddities(interface, &yesterday));
             let mut post = row.post.clone();
             if let Some(load) = &mut post.load {
-                kept_private += usize::from(network.is_some() && row.audience == Audience::AsBefore);
+                kept_private +=
+                    usize::from(network.is_some() && row.audience == Audience::AsBefore);
                 load.network = network;
             }
             plan.posts.push(post);

@@ -8,7 +8,10 @@ use super::{
     problem::{Kind, Problem},
     spreadsheet::{self, Cells},
 };
-use bulkhead_protocol::{load::{self, Ending, Obstacle, Reference, RowRefusal}, network::NetworkName};
+use bulkhead_protocol::{
+    load::{self, Ending, Obstacle, Reference, RowRefusal},
+    network::NetworkName,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::{
@@ -325,7 +328,10 @@ impl Load {
 
     /// Empty if it is open to all.
     pub fn network_text(&self) -> String {
-        self.network.as_ref().map(NetworkName::to_string).unwrap_or_default()
+        self.network
+            .as_ref()
+            .map(NetworkName::to_string)
+            .unwrap_or_default()
     }
 
     pub fn cells(&self) -> Cells {

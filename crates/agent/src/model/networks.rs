@@ -76,20 +76,30 @@ impl PartyList {
             orders::check_lines(body, "parties")?;
             table::parties(body).map_err(Problem::invalid)?
         } else {
-            orders::json_rows(body, "parties or carrier numbers, such as [\"carrier-100003\", \"MC 4711\"]")?
+            orders::json_rows(
+                body,
+                "parties or carrier numbers, such as [\"carrier-100003\", \"MC 4711\"]",
+            )?
         };
         if rows.len() > MEMBERS_MAX {
-            let reason = format!("a network has {MEMBERS_MAX} parties at most, and this has {} rows", rows.len());
+            let reason = format!(
+                "a network has {MEMBERS_MAX} parties at most, and this has {} rows",
+                rows.len()
+            );
             return Err(Problem::invalid(reason));
         }
         let given = |text: String| match interface.party_named(&text.trim().to_lowercase()) {
             Some(party) => Ok(Given::Party(party)),
             None => match CarrierNumber::of(&text) {
                 Some(number) => Ok(Given::Number(number, text)),
-                None => Err(format!("`{text}` is neither a party, such as carrier-100003, nor a carrier number")),
+                None => Err(format!(
+                    "`{text}` is neither a party, such as carrier-100003, nor a carrier number"
+                )),
             },
         };
-        let rows = rows.into_iter().map(|(row, text)| (row, text.and_then(given)));
+        let rows = rows
+            .into_iter()
+            .map(|(row, text)| (row, text.and_then(given)));
         Ok(Self(rows.collect()))
     }
 
@@ -112,12 +122,18 @@ impl PartyList {
         let mut by_digits = BTreeMap::<_, Vec<_>>::new();
         for (party, profile) in found.iter().filter(|(party, _)| may_invite(**party)) {
             if let Some(number) = CarrierNumber::of(&profile.carrier_number) {
-                by_digits.entry(number.digits.clone()).or_default().push((*party, number));
+                by_digits
+                    .entry(number.digits.clone())
+                    .or_default()
+                    .push((*party, number));
             }
         }
         let party_of = |given| match given {
             Given::Party(party) if may_invite(party) => Ok(party),
-            Given::Party(party) => Err(format!("{} does not bid for loads", interface.party_name(party))),
+            Given::Party(party) => Err(format!(
+                "{} does not bid for loads",
+                interface.party_name(party)
+            )),
             Given::Number(number, text) => {
                 let alike = by_digits.get(&number.digits).into_iter().flatten();
                 let meant = alike.filter(|(_, it)| number.could_mean(it));
@@ -126,7 +142,10 @@ impl PartyList {
                     [] => Err(format!("no carrier here has the number {text}")),
                     ref several => {
                         let names = several.iter().map(|it| interface.party_name(*it));
-                        Err(format!("{text} could be {}", Vec::from_iter(names).join(" or ")))
+                        Err(format!(
+                            "{text} could be {}",
+                            Vec::from_iter(names).join(" or ")
+                        ))
                     }
                 }
             }

@@ -105,7 +105,9 @@ pub fn run(
             Action::Accept { files } => registrar.accept(&files).await,
             Action::Budget => registrar.show_budget().await,
             Action::List => registrar.list().await,
-            Action::Suspend { party, reason } => registrar.decide(&party, Measure::Suspend { reason }).await,
+            Action::Suspend { party, reason } => {
+                registrar.decide(&party, Measure::Suspend { reason }).await
+            }
             Action::Lift { party } => registrar.decide(&party, Measure::Lift).await,
             Action::Suspensions => registrar.show_suspensions().await,
         }

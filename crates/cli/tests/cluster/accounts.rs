@@ -1,5 +1,6 @@
 //! A broker and a small carrier join, trade and lose a device, on real processes.
 
+mod approved;
 mod former_sheets;
 mod theft;
 

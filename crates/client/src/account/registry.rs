@@ -213,7 +213,9 @@ impl Registry {
         let mut serial = 0;
         loop {
             let Some(view) = self.suspensions(deployment).await else {
-                return Err(AccountError::Refused("that key is not the deployment's registrar".into()));
+                return Err(AccountError::Refused(
+                    "that key is not the deployment's registrar".into(),
+                ));
             };
             if view.decisions < serial {
                 // Those who have answered are behind in the log.

@@ -386,7 +386,8 @@ impl Connection {
                 Some(())
             }
             Reply::Suspension(suspension) => {
-                self.subscription.hear_suspension(self.operator, *suspension);
+                self.subscription
+                    .hear_suspension(self.operator, *suspension);
                 Some(())
             }
             Reply::KeyReplaced => {

@@ -135,7 +135,11 @@ fn questions() -> Vec<Request> {
 }
 
 /// What one gateway answers to each question, by a key that follows no protocol.
-async fn answers(exchange: &Exchange, key: &SecretKey, questions: Vec<Request>) -> Vec<Vec<Reply>> {
+pub async fn answers(
+    exchange: &Exchange,
+    key: &SecretKey,
+    questions: Vec<Request>,
+) -> Vec<Vec<Reply>> {
     let host = exchange.world.machine("asker").boot();
     let contact = &exchange.admin.cluster().operators[0];
     let connecting = host.connect(&contact.gateways[0], key, &contact.key, LIMITS);

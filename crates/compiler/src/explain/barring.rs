@@ -22,7 +22,9 @@ pub fn sentences(interface: &Interface) -> Vec<String> {
                 .to_owned(),
         );
         if interface.inputs.iter().any(|it| it.of_group) {
-            sentences.push("What a party gives for the whole group is read there all the same.".to_owned());
+            sentences.push(
+                "What a party gives for the whole group is read there all the same.".to_owned(),
+            );
         }
     }
     if let Some(inputs) = inputs(|it| it.registrar) {

@@ -2,16 +2,22 @@
 //! restarts.
 
 use super::{
+    bars::NetworkPlan,
     exchange::Exchange,
     history::{History, ToldUpdate},
     loads::{PostsAtOnce, draw_posts},
     scenario::{Scenario, pick, some_millis},
     series,
 };
+use crate::cheaters::SLANDER;
 use bulkhead_client::{Client, Config, Error, Focus, Order, PostOptions, Published, Ticket};
 use bulkhead_host::{Host, Rng};
 use bulkhead_primitives::{Party, Time, Window};
-use bulkhead_protocol::{bidder::Interest, genesis::Cluster, motion::Schedule};
+use bulkhead_protocol::{
+    bidder::{Interest, Reach},
+    genesis::Cluster,
+    motion::Schedule,
+};
 use futures::{StreamExt, future::try_join_all, stream};
 use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc};
@@ -27,6 +33,7 @@ pub struct Bidder {
     /// What it sends at each moment, by its own clock.
     agenda: BTreeMap<Window, BTreeMap<Time, Vec<Order>>>,
     posts: BTreeMap<Window, BTreeMap<Time, PostsAtOnce>>,
+    networks: BTreeMap<Window, NetworkPlan>,
     bids_in_posted_auctions: bool,
 }
 
@@ -59,6 +66,7 @@ impl Bidder {
                     focus,
                     agenda: BTreeMap::new(),
                     posts: BTreeMap::new(),
+                    networks: BTreeMap::new(),
                     bids_in_posted_auctions: exchange.is_posted_to,
                 },
             );
@@ -116,6 +124,10 @@ impl Bidder {
                 }
             }
             self.posts.insert(window, posts);
+            if exchange.has_bars {
+                let plan = exchange.draw_network_plan(window, schedule, random);
+                self.networks.extend(plan.map(|it| (window, it)));
+            }
         }
     }
 
@@ -164,6 +176,12 @@ impl Bidder {
             let published = published?;
             tracing::debug!(window = %published.head.statement.window, "read");
             history.read(self.party, published.clone());
+            if client.suspension().is_some_and(|it| it.reason == SLANDER) {
+                history.accuse(format!(
+                    "{:?} believes in a suspension that nobody decided",
+                    self.party
+                ));
+            }
             client.mark_read(&published.head.statement).await?;
         }
         // As a new device would. By now the older news is only in the records.
@@ -267,7 +285,18 @@ impl Bidder {
             };
             try_join_all(tickets.into_iter().map(Ticket::verdict)).await
         };
+        let change_network = async {
+            if let Some(plan) = self.networks.get(&window) {
+                host.sleep_until_wall_clock(plan.moment).await;
+                let changing = client.change_network(&plan.name, |_| plan.parties.clone());
+                if let Err(error) = changing.await {
+                    history.accuse(format!("{:?} cannot change a network: {error}", self.party));
+                }
+            }
+            Ok(())
+        };
         let (.., published) = futures::try_join!(
+            change_network,
             try_join_all(self.agenda.get(&window).into_iter().flatten().map(send)),
             try_join_all(self.posts.get(&window).into_iter().flatten().map(post)),
             self.bid_in_posted_auctions(client, history, window),
@@ -290,13 +319,20 @@ impl Bidder {
         client.await_listing(window.round).await;
         let first_posted = exchange.workload.listings(window.round).len() as u32;
         let listing = client.auctions(window.round, Interest::All).await;
+        let is_shown = |auction: &u32| client.reach_of(window.round, *auction) != Reach::Hidden;
+        // The operators may have forgotten a round that is over.
+        if exchange.has_bars && client.calendar().await.open <= window {
+            let shown = listing.keys().copied().filter(is_shown).collect();
+            history.facts().listings.insert((window, self.party), shown);
+        }
         let mut orders = Vec::new();
         for (auction, parameters) in listing.range(first_posted..) {
             let known = listing.iter().map(|(number, words)| (*number, &words[..]));
             let interface = exchange.engine.interface();
             let is_first = interface.first_of_group(*auction, parameters, known) == *auction;
             for order in exchange.orders_in_posted(self.party, window, *auction, parameters) {
-                if is_first || !interface.inputs[usize::from(order.input)].of_group {
+                let is_of_group = interface.inputs[usize::from(order.input)].of_group;
+                if is_of_group && is_first || !is_of_group && is_shown(auction) {
                     orders.push(order);
                 }
             }

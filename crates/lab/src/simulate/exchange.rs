@@ -52,6 +52,8 @@ const POSTED_RULES: &[(&str, &str)] = &[
 const GROUPS_FROM_SEED: u64 = 8_400_000;
 /// With these, the parties of a rule without groups have next to no quota, and borrow the rest.
 const BORROWING_SEEDS: std::ops::Range<u64> = 46_000_000..47_000_000;
+/// With these, loads are offered to networks, and carriers are suspended.
+const BARRING_SEEDS: std::ops::Range<u64> = 690_000_000..691_000_000;
 const GROUP_RULES: &[(&str, &str)] = &examples!["fleet", "packages", "shipper_budget"];
 const POSTED_GROUP_RULES: &[(&str, &str)] = &[
     examples!["freight"][0],
@@ -97,6 +99,8 @@ pub struct Exchange {
     pub has_terms: bool,
     /// Whether loads may have several runs, and are replaced and cancelled in later rounds.
     pub has_lasting_loads: bool,
+    /// Whether posters keep networks, and a registrar suspends carriers.
+    pub has_bars: bool,
 }
 
 impl Exchange {
@@ -122,7 +126,11 @@ impl Exchange {
             size == Size::Small && seed >= POSTINGS_FROM_SEED && random.random_ratio(3, 4);
         let has_groups =
             size == Size::Small && seed >= GROUPS_FROM_SEED && random.random_ratio(2, 3);
-        let examples = if has_groups && is_posted_to {
+        let has_bars = size == Size::Small && BARRING_SEEDS.contains(&seed);
+        let (is_posted_to, has_groups) = (is_posted_to || has_bars, has_groups || has_bars);
+        let examples = if has_bars {
+            &[("invited", super::INVITED)]
+        } else if has_groups && is_posted_to {
             POSTED_GROUP_RULES
         } else if has_groups {
             GROUP_RULES
@@ -216,6 +224,7 @@ impl Exchange {
             is_posted_to,
             has_terms: seed >= TERMS_FROM_SEED,
             has_lasting_loads,
+            has_bars,
         };
         if is_posted_to && random.random() {
             exchange.list_only_the_first_round();

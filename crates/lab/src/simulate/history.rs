@@ -23,6 +23,8 @@ pub struct Facts {
     /// Each bidder's verified and decrypted view of each window.
     pub results: BTreeMap<(Window, Party), Published>,
     pub updates: Vec<ToldUpdate>,
+    /// Under a rule with networks, the auctions that each bidder was shown while their round was open.
+    pub listings: BTreeMap<(Window, Party), Vec<u32>>,
     broken: Option<String>,
 }
 

@@ -6,6 +6,7 @@
 //! is caught by the `wiretap`, the `history` and `closes`, and the [`mask_ledger`] sees every mask.
 //! The rest of the `promises` are checked after an `inspection` of the record.
 
+mod bars;
 mod bidder;
 mod closes;
 mod cluster;
@@ -27,6 +28,7 @@ mod series;
 mod staged;
 mod wiretap;
 
+pub use bars::INVITED;
 pub use cluster::{Cluster, Member};
 pub use disaster::Disaster;
 pub use exchange::Exchange;
@@ -257,6 +259,9 @@ async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
             }
             cluster.join(bidder);
         }
+        if exchange.has_bars {
+            bars::start_registrar(cluster, exchange, schedule).await?;
+        }
     }
     Ok(closes)
 }
@@ -276,6 +281,7 @@ async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
         for (record, _) in records.values() {
             cluster.readers.check(record, &ledger)?;
         }
+        let barring = bars::Barring::of(exchange, &whole_log)?;
         let facts = &cluster.history.facts();
         let rogues = &cluster.scenario.rogues;
         Aftermath {
@@ -284,6 +290,7 @@ async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
             rogues,
             ledger: &ledger,
             records: &records,
+            barring: &barring,
         }
         .check()?;
     }

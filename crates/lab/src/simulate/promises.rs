@@ -3,6 +3,7 @@
 //! Those that can be seen to break at once are in `wiretap` and `history`.
 
 use super::{
+    bars::Barring,
     exchange::Exchange,
     history::Facts,
     loads::{self, Lives},
@@ -25,6 +26,7 @@ pub struct Aftermath<'a> {
     pub ledger: &'a Ledger,
     /// Verified, each with the names of its sheets.
     pub records: &'a BTreeMap<Shard, (Record, Vec<SheetId>)>,
+    pub barring: &'a Barring,
 }
 
 impl Aftermath<'_> {
@@ -133,6 +135,12 @@ impl Aftermath<'_> {
             &self.lines()?,
         )?;
         loads::each_party_was_told_the_truth(&lives, exchange, self.facts, self.ledger)?;
+        self.barring
+            .check_what_was_shown(exchange, &lives, self.facts)?;
+        workload.rows.retain(|row| {
+            let is_overdrawn = overdrawn.contains(&(row.round, row.party));
+            self.barring.admits(exchange, &lives, row, is_overdrawn)
+        });
         workload.rows.extend(lives.terms);
         workload.auctions = lives.auctions;
         self.convict(&overdrawn, &mut workload)?;

@@ -194,6 +194,20 @@ impl Player {
         let Exchange {
             workload, program, ..
         } = &*self.exchange;
+        if trick == Trick::Gatecrash {
+            let is_barred = |row: &&Row| workload.interface.inputs[row.input].barred_by.poster;
+            let sample = workload
+                .rows
+                .iter()
+                .filter(is_barred)
+                .find(|it| it.words.is_some());
+            let is_home = program.first_sharding().intake_shard(self.party).index() == shard.index;
+            let own = sample.filter(|_| is_home).map(|it| Row {
+                party: self.party,
+                ..it.clone()
+            });
+            return Vec::from_iter(own.map(|row| self.line(shard.window, &row)));
+        }
         let rows = workload.rows.iter().filter(|row| {
             (row.party, row.round, workload.stage(row))
                 == (self.party, shard.window.round, shard.window.stage)

@@ -161,6 +161,12 @@ impl Scenario {
                 rogue.or_insert(Trick::ReplaceUnevenly);
             }
         }
+        for exchange in scenario.exchanges.iter().filter(|it| it.has_bars) {
+            let last = exchange.carriers().pop();
+            scenario
+                .rogues
+                .extend(last.map(|it| ((exchange.id, it), Trick::Gatecrash)));
+        }
         scenario.charges_for_work = seed >= CHARGING_FIRST_SEED && seed % 2 == 1;
         Ok(scenario)
     }

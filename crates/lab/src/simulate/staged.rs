@@ -112,6 +112,7 @@ impl Scenario {
             is_posted_to: false,
             has_terms: false,
             has_lasting_loads: false,
+            has_bars: false,
         }));
         Ok(self)
     }

@@ -73,7 +73,9 @@ impl Lowerer<'_> {
         for statement in body {
             let (name, flaw) = match &statement.node {
                 StatementKind::Input(input) => (&input.name, self.opening_in(&input.name, &poster)),
-                StatementKind::Output(output) => (&output.name, self.leak_in(&output.name, &poster)),
+                StatementKind::Output(output) => {
+                    (&output.name, self.leak_in(&output.name, &poster))
+                }
                 _ => continue,
             };
             if let Some((message, help)) = flaw {
@@ -105,7 +107,10 @@ impl Lowerer<'_> {
                 format!("write `barred by {poster}` after its senders too"),
             ));
         }
-        let has_key = interface.group_key.as_ref().is_some_and(|it| !it.is_empty());
+        let has_key = interface
+            .group_key
+            .as_ref()
+            .is_some_and(|it| !it.is_empty());
         has_key.then(|| {
             (
                 "this input goes to the first auction of a group, which its sender may not be shown".into(),
@@ -123,7 +128,9 @@ impl Lowerer<'_> {
 
 fn public_output(name: &str, poster: &str) -> (String, String) {
     (
-        format!("`{name}` goes to all, and so would show a load to those whom `{poster}` has not invited"),
+        format!(
+            "`{name}` goes to all, and so would show a load to those whom `{poster}` has not invited"
+        ),
         format!("output it to the parties that need it, as in `to {poster} | winner`"),
     )
 }

@@ -10,7 +10,9 @@ use super::{
 use crate::twelve::protocol as old;
 use bulkhead_deployment::this_release;
 use bulkhead_primitives::{Party, Window, codec};
-use bulkhead_protocol::{account::SUSPENSIONS, limits::Quota, release::FIRST_PROTOCOL, rules::RulePlan, snapshot::Image};
+use bulkhead_protocol::{
+    account::SUSPENSIONS, limits::Quota, release::FIRST_PROTOCOL, rules::RulePlan, snapshot::Image,
+};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 

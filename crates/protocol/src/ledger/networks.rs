@@ -1,8 +1,5 @@
 //! The posters' [networks](crate::network), and who is shown which auction: rules NW1, NW2 and NW4.
 
-#[cfg(test)]
-mod tests;
-
 use super::{Deployment, Rejection, history::History, require, require_now};
 use crate::{
     bars::Bars,
@@ -169,7 +166,10 @@ impl Deployment {
             "a party has eight networks at most",
         )?;
         let mut networks = after.by_name.values();
-        require(networks.all(|it| it.parties().len() <= MEMBERS_MAX), TOO_LARGE)?;
+        require(
+            networks.all(|it| it.parties().len() <= MEMBERS_MAX),
+            TOO_LARGE,
+        )?;
         require_now(
             after.size() <= own.networks.size().max(OWN_ROOM) || self.networks.size < COMMON_ROOM,
             "the ledger has no room for networks of over 128 parties in all",

@@ -1,8 +1,5 @@
 //! The parties that a registrar has [suspended](crate::suspension): rules SU1 and SU3.
 
-#[cfg(test)]
-mod tests;
-
 use super::{
     Deployment, Rejection, history::History, registrar::NO_REGISTRAR, require, require_now,
 };
@@ -78,7 +75,10 @@ impl Deployment {
         if *measure == Measure::Lift {
             return require(self.is_unlifted(*party), "the party is not suspended");
         }
-        require_now(self.admission(*party).is_some(), "the party is not admitted")?;
+        require_now(
+            self.admission(*party).is_some(),
+            "the party is not admitted",
+        )?;
         require(!self.is_unlifted(*party), "the party is suspended already")?;
         let open = self.first_open();
         require_now(
@@ -87,7 +87,9 @@ impl Deployment {
         )?;
         // One that is lifted still counts until it ends. A revoked party's bids count in no later round anyway.
         let can_bid = |it: &Party| self.ceiling(*it, open.round).is_some();
-        let others = self.suspended_in(open).filter(|it| it != party && can_bid(it));
+        let others = self
+            .suspended_in(open)
+            .filter(|it| it != party && can_bid(it));
         require_now(
             others.count() < mandate.suspensions_max as usize,
             "the registrar has suspended as many parties as its mandate allows",

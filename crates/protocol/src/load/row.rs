@@ -41,7 +41,10 @@ impl LoadRow {
     pub fn weight_bytes(&self) -> usize {
         let offer_bytes = self.offer.as_ref().map_or(0, |offer| {
             let name_bytes = offer.network.as_ref().map_or(0, |it| it.as_str().len());
-            size_of::<Offer>() + size_of_val(offer.parameters.as_slice()) + offer.inputs.len() + name_bytes
+            size_of::<Offer>()
+                + size_of_val(offer.parameters.as_slice())
+                + offer.inputs.len()
+                + name_bytes
         });
         size_of::<Self>() + self.reference.as_str().len() + offer_bytes
     }

@@ -28,10 +28,17 @@ impl Invitations {
                 *id != deployment.id || !deployment.auctions(*round).is_empty()
             });
         }
-        let index = self.0.entry(key).or_insert_with(|| Index::of(deployment, round));
+        let index = self
+            .0
+            .entry(key)
+            .or_insert_with(|| Index::of(deployment, round));
         let start = index.members.partition_point(|(member, _)| *member < party);
-        let own = index.members[start..].iter().take_while(|(member, _)| *member == party);
-        own.flat_map(|(_, place)| &index.auctions[*place as usize]).copied().collect()
+        let own = index.members[start..]
+            .iter()
+            .take_while(|(member, _)| *member == party);
+        own.flat_map(|(_, place)| &index.auctions[*place as usize])
+            .copied()
+            .collect()
     }
 }
 
@@ -47,7 +54,9 @@ impl Index {
         let mut index = Self::default();
         for (place, auctions) in (0..).zip(by_network.into_values()) {
             if let Some((_, invited)) = deployment.invited_to(round, auctions[0]) {
-                index.members.extend(invited.parties().iter().map(|party| (*party, place)));
+                index
+                    .members
+                    .extend(invited.parties().iter().map(|party| (*party, place)));
             }
             index.auctions.push(auctions);
         }

@@ -53,7 +53,9 @@ fn look_up(deployment: &Deployment, round: u64, wanted: &[AuctionId], asker: Par
     if !wanted.is_sorted_by(|earlier, later| earlier < later) {
         return Vec::new();
     }
-    let found = wanted.iter().filter_map(|it| deployment.listed_for(round, *it, asker));
+    let found = wanted
+        .iter()
+        .filter_map(|it| deployment.listed_for(round, *it, asker));
     let page_length = listing_page_length(&deployment.program_of(round).form);
     found.take(page_length).collect()
 }

@@ -72,7 +72,8 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
 fn answer(worker: &Worker, asker: &PublicKey, request: Request) -> Option<Reply> {
     let view = worker.view();
     let ledger = &view.ledger;
-    let submitted = |entry| Reply::Submitted(submit(worker, ledger, entry).map_err(|it| it.to_string()));
+    let submitted =
+        |entry| Reply::Submitted(submit(worker, ledger, entry).map_err(|it| it.to_string()));
     Some(match request {
         Request::Accounts(keys) => {
             let keys = keys.iter().take(APPLICATIONS_IN_A_BATCH);
@@ -89,7 +90,9 @@ fn answer(worker: &Worker, asker: &PublicKey, request: Request) -> Option<Reply>
         Request::Submit(entry) => submitted(Entry::Account(entry)),
         Request::Decide(signed) => submitted(Entry::Decision(signed)),
         Request::Suspensions(deployment) => {
-            let deployment = ledger.deployment(deployment).filter(|it| it.has_registrar(asker));
+            let deployment = ledger
+                .deployment(deployment)
+                .filter(|it| it.has_registrar(asker));
             Reply::Suspensions(deployment?.suspensions())
         }
         Request::Directory(deployment, request) => {

@@ -193,11 +193,14 @@ fn page_of(
     // A page of all is kept for other askers, and a filter would tell what a hidden auction has.
     let only_open = selection.which == Interest::All || !filter.admits_all();
     let may_have = |auction: &AuctionId| !only_open || !deployment.is_private(*round, *auction);
-    auctions.retain(|it| range.contains(it) && may_have(it) && filter.admits(&listing[*it as usize]));
+    auctions
+        .retain(|it| range.contains(it) && may_have(it) && filter.admits(&listing[*it as usize]));
     auctions.truncate(selection.length(&deployment.program_of(selection.round).form));
     if !filter.admits_all() {
         let first_of = |auction: &AuctionId| deployment.first_of_group(*round, *auction);
-        auctions.extend(BTreeSet::from_iter(auctions.iter().filter_map(first_of).filter(may_have)));
+        auctions.extend(BTreeSet::from_iter(
+            auctions.iter().filter_map(first_of).filter(may_have),
+        ));
         auctions.sort();
         auctions.dedup();
     }

@@ -167,7 +167,11 @@ fn suspension<'a>(view: &'a FeedState, account: &Account) -> Option<&'a Suspensi
 /// Tells the bidders that have been suspended between two views, or whose suspension has been lifted.
 fn announce_suspensions(gateway: &Gateway, before: &FeedState, now: &FeedState) {
     let decisions = |view: &FeedState| -> u64 {
-        view.ledger.deployments().iter().map(Deployment::decisions).sum()
+        view.ledger
+            .deployments()
+            .iter()
+            .map(Deployment::decisions)
+            .sum()
     };
     if decisions(before) == decisions(now) {
         return;

@@ -41,6 +41,8 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("loads.js"),
     page_file!("main.js"),
     page_file!("mismatches.js"),
+    page_file!("network-choice.js"),
+    page_file!("networks.js"),
     page_file!("news.js"),
     page_file!("outliers.js"),
     page_file!("own-account.js"),

@@ -150,7 +150,9 @@ impl Market {
             return Reach::WholeGroup;
         }
         let mut single = inputs.iter().filter(|it| !it.of_group);
-        if input.slots == 1 && single.any(|it| lot.auction.hidden || lot.auction.inputs.contains(&it.name)) {
+        if input.slots == 1
+            && single.any(|it| lot.auction.hidden || lot.auction.inputs.contains(&it.name))
+        {
             Reach::Nothing
         } else {
             Reach::WholeGroup

@@ -64,6 +64,8 @@ fn ten_loads() -> Vec<Auction> {
         inputs: vec!["offers".into()],
         load: None,
         reference: None,
+        invited: false,
+        hidden: false,
         is_followed: true,
         first_of_group: 0,
     };

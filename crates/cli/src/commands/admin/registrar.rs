@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 use bulkhead_protocol::{
-    account::{Appointment, FIRST_NUMBER, SUSPENSIONS, Mandate, RoleBudget},
+    account::{Appointment, FIRST_NUMBER, Mandate, RoleBudget, SUSPENSIONS},
     ledger::{Deployment, Ledger},
     limits::Quota,
     motion::Change,
@@ -272,11 +272,19 @@ fn set_quotas(
 fn show(ledger: &Ledger, id: DeploymentId, interface: &Interface) -> Vec<String> {
     let deployment = &ledger.deployments()[id as usize];
     let registrar = deployment.registrar();
-    let suspended = deployment.suspensions().in_force.into_iter().map(|(party, it)| {
-        let until = it.until_round.map(|round| format!(" until round {round}"));
-        let party = interface.party_name(party);
-        format!("{party} is suspended{}: {}", until.unwrap_or_default(), it.reason)
-    });
+    let suspended = deployment
+        .suspensions()
+        .in_force
+        .into_iter()
+        .map(|(party, it)| {
+            let until = it.until_round.map(|round| format!(" until round {round}"));
+            let party = interface.party_name(party);
+            format!(
+                "{party} is suspended{}: {}",
+                until.unwrap_or_default(),
+                it.reason
+            )
+        });
     let Some(mandate) = &registrar.mandate else {
         let none = format!("`{}` has no registrar", deployment.name());
         return [none].into_iter().chain(suspended).collect();

@@ -28,7 +28,11 @@ impl Session<'_> {
                 "closes_in_s": state.closes_in_ms.map(|it| it / 1000),
             });
             program.name_stage(&mut line, state.stage);
-            copy_fields(auction, &["load", "reference", "invited", "hidden"], &mut line);
+            copy_fields(
+                auction,
+                &["load", "reference", "invited", "hidden"],
+                &mut line,
+            );
             print_line(line)?;
         }
         // A round may have no auction yet, and still take postings for the next.

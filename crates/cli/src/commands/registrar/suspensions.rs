@@ -19,7 +19,9 @@ fn roles(view: &RegistrarView) -> impl Iterator<Item = &RoleBudget> {
 fn party_named(view: &RegistrarView, name: &str) -> Option<Party> {
     let (role, number) = name.trim().rsplit_once('-')?;
     Some(Party {
-        role: roles(view).find(|it| it.name.eq_ignore_ascii_case(role))?.role,
+        role: roles(view)
+            .find(|it| it.name.eq_ignore_ascii_case(role))?
+            .role,
         number: number.parse().ok().filter(|it| *it <= Party::NUMBER_MAX)?,
     })
 }
@@ -29,7 +31,9 @@ impl Registrar {
         measure.check().map_err(|flaw| anyhow!(flaw))?;
         let view = self.view().await?;
         let party = party_named(&view, name).with_context(|| {
-            format!("`{name}` is no party of a role that this registrar admits, such as carrier-100003")
+            format!(
+                "`{name}` is no party of a role that this registrar admits, such as carrier-100003"
+            )
         })?;
         let deciding = self.registry.decide(&view, party, measure);
         let doubt = "it may still take effect, so look at `suspensions`";
@@ -42,14 +46,22 @@ impl Registrar {
 
     pub(super) async fn show_suspensions(&self) -> Result<()> {
         let view = self.view().await?;
-        let suspensions = self.patiently(self.registry.suspensions(view.deployment)).await?;
+        let suspensions = self
+            .patiently(self.registry.suspensions(view.deployment))
+            .await?;
         let suspensions = suspensions.context("this key is not the deployment's registrar")?;
         self.show(&view, suspensions.in_force).await
     }
 
-    async fn show(&self, view: &RegistrarView, suspensions: Vec<(Party, Suspension)>) -> Result<()> {
+    async fn show(
+        &self,
+        view: &RegistrarView,
+        suspensions: Vec<(Party, Suspension)>,
+    ) -> Result<()> {
         let parties = Lookup::Parties(suspensions.iter().map(|(party, _)| *party).collect());
-        let page = self.patiently(self.registry.directory(view.deployment, parties)).await?;
+        let page = self
+            .patiently(self.registry.directory(view.deployment, parties))
+            .await?;
         for (party, suspension) in suspensions {
             let role = roles(view).find(|it| it.role == party.role);
             let role = role.map_or("party", |it| &it.name);

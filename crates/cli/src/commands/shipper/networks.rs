@@ -55,7 +55,10 @@ pub struct Carriers {
 }
 
 fn path_of(name: &str) -> String {
-    format!("/v1/networks/{}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+    format!(
+        "/v1/networks/{}",
+        utf8_percent_encode(name, NON_ALPHANUMERIC)
+    )
 }
 
 impl Action {
@@ -95,11 +98,16 @@ impl NetworkAction {
 
 impl Carriers {
     async fn send(&self, agent: &Agent<'_>, method: Method, verb: &str) -> Result<()> {
-        let request = Request::builder().method(method).uri(path_of(&self.name) + verb);
+        let request = Request::builder()
+            .method(method)
+            .uri(path_of(&self.name) + verb);
         let request = match &self.file {
             Some(file) => {
-                let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-                request.header(header::CONTENT_TYPE, "text/csv").body(text.into())?
+                let text =
+                    fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+                request
+                    .header(header::CONTENT_TYPE, "text/csv")
+                    .body(text.into())?
             }
             None => request.body(serde_json::to_vec(&self.carriers)?.into())?,
         };

@@ -6,6 +6,7 @@ mod false_commitment;
 pub mod false_loads;
 mod flood;
 mod four_receipts;
+mod gatecrash;
 pub mod overdraw;
 pub mod own_words;
 mod replace_unevenly;
@@ -24,6 +25,8 @@ pub enum Trick {
     FalseCommitment,
     Flood,
     FourReceipts,
+    /// Only the seeds whose loads are offered to networks draw it.
+    Gatecrash,
     /// It needs small quotas, so seeds draw it apart from the others, for rules with groups.
     Overdraw,
     /// Only the seeds whose bidders have floors and plans draw it.
@@ -54,6 +57,7 @@ impl Trick {
             Self::FalseCommitment => false_commitment::play(rogue, lines),
             Self::Flood => flood::play(rogue, lines),
             Self::FourReceipts => four_receipts::play(rogue, lines),
+            Self::Gatecrash => gatecrash::play(rogue, &lines[0]),
             Self::Overdraw => overdraw::play(rogue, lines),
             Self::ReplaceUnevenly => replace_unevenly::play(rogue, lines),
             // Its lines are forged already, and the sheet is an ordinary one.

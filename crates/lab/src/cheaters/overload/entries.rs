@@ -91,6 +91,8 @@ fn vary(entry: &mut Entry, serial: u64) {
         Entry::Account(AccountEntry::Accepted(batch)) => Some(&mut batch.signature),
         Entry::Account(AccountEntry::NewCode(new)) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Declared(declaration)) => declaration.signatures.last_mut(),
+        Entry::Network(signed) => Some(&mut signed.signature),
+        Entry::Decision(signed) => Some(&mut signed.signature),
         Entry::Rotation(signed) => Some(&mut signed.by_new_key),
         Entry::KeyChange(change) => change.signatures.last_mut().map(|(_, it)| it),
         Entry::LoadsVote(vote) => Some(&mut vote.signature),

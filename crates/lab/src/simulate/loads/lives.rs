@@ -12,6 +12,7 @@ use bulkhead_protocol::{
         End, Ending, LiveLoad, Load, LoadId, LoadRow, News, Obstacle, Offer, Reference, RowRefusal,
         Run, Win,
     },
+    network::NetworkName,
     rules::RulePlan,
 };
 use bulkhead_workload::{Listing, ResultRow, Row};
@@ -33,6 +34,8 @@ pub struct Lives<'a> {
     pub auctions: Vec<Listing>,
     /// The load of each run.
     pub runs: BTreeMap<Run, LoadId>,
+    /// The poster and the network of each run that is by invitation.
+    pub networks: BTreeMap<Run, (Party, NetworkName)>,
     /// The terms of each run, as bids of version 0.
     pub terms: Vec<Row>,
     /// By party and round, without their links.
@@ -79,6 +82,7 @@ impl<'a> Lives<'a> {
             live: BTreeMap::new(),
             auctions: Vec::new(),
             runs: BTreeMap::new(),
+            networks: BTreeMap::new(),
             terms: Vec::new(),
             news: BTreeMap::new(),
             listed: Vec::new(),
@@ -265,6 +269,7 @@ impl<'a> Lives<'a> {
             reference: asked.row.reference.clone(),
             parameters: offer.parameters.clone(),
             span: offer.span,
+            network: offer.network.clone(),
             posted_in: header.shard.window,
             version: asked.row.version,
         });
@@ -320,6 +325,11 @@ impl<'a> Lives<'a> {
             let auction = listing.len() as AuctionId;
             life.now.last_run = Some(Run { round, auction });
             self.runs.insert(Run { round, auction }, *id);
+            let load = &life.now.load;
+            if let Some(name) = load.network.clone() {
+                self.networks
+                    .insert(Run { round, auction }, (load.poster, name));
+            }
             listing.push(life.now.load.parameters.clone());
         }
         for (auction, parameters) in (0..).zip(listing) {

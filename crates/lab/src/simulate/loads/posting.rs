@@ -1,6 +1,6 @@
 //! What posters send in a simulation, and what parties bid in their loads' auctions.
 
-use crate::simulate::{bidder::draw_moment, exchange::Exchange};
+use crate::simulate::{bars, bidder::draw_moment, exchange::Exchange};
 use bulkhead_client::{NewLoad, Order, Post};
 use bulkhead_host::Rng;
 use bulkhead_primitives::{AuctionId, Party, Time, Window};
@@ -94,6 +94,9 @@ impl Exchange {
             load.first_round = Some(first_round);
             load.every = [1, 1, 1, 2, 3].choose(random).copied();
             load.last_round = Some(end.min(first_round + random.random_range(0..8)));
+        }
+        if self.has_bars && random.random_ratio(2, 3) {
+            load.network = bars::draw_name(random);
         }
         Some(load)
     }

@@ -52,7 +52,9 @@ impl Ledger {
         }
         // Only an earlier release can have given it to another party here. The account then gets a new one.
         let others = self.deployments().iter();
-        let own = others.filter_map(|it| registered_number(it, keys)).find(is_free);
+        let own = others
+            .filter_map(|it| registered_number(it, keys))
+            .find(is_free);
         let is_admitted = keys.iter().any(|it| members.with_key_bytes(it).is_some());
         require_now(
             is_admitted || own.is_none_or(|it| it >= first_number),
@@ -77,7 +79,10 @@ impl Ledger {
                     it.registered_at.is_some()
                         && owner(&it.key.to_bytes()) != owner(&bidder.key.to_bytes())
                 });
-                require(!is_anothers, "that number is an account's, in every role and rule")?;
+                require(
+                    !is_anothers,
+                    "that number is an account's, in every role and rule",
+                )?;
             }
         }
         Ok(())
@@ -100,7 +105,8 @@ impl Ledger {
                 number_of(&old).as_ref() == Some(&number) && self.is_trading(&old)
             });
             let mut holders = self.accounts_numbered(&number).into_iter();
-            let is_taken = holders.any(|it| it.recovery_key != record.recovery_key && self.is_trading(&it))
+            let is_taken = holders
+                .any(|it| it.recovery_key != record.recovery_key && self.is_trading(&it))
                 || claimed.iter().any(|it| number.could_mean(it));
             require_now(keeps_it || !is_taken, TAKEN)?;
             claimed.push(number);

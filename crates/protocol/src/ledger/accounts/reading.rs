@@ -4,7 +4,9 @@ use super::{labels, store::KeyUse};
 use crate::{
     account::{AccountRecord, CarrierNumber, KeyBytes, Profile},
     ledger::{Deployment, Ledger},
-    registry::{AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership, Onlooker, SEARCH_PAGE},
+    registry::{
+        AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership, Onlooker, SEARCH_PAGE,
+    },
 };
 use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 
@@ -161,7 +163,8 @@ impl Ledger {
     pub(super) fn accounts_numbered(&self, number: &CarrierNumber) -> Vec<AccountRecord> {
         let label = labels::of_number(number);
         let is_meant = |record: &AccountRecord| {
-            CarrierNumber::of(&record.profile.carrier_number).is_some_and(|it| number.could_mean(&it))
+            CarrierNumber::of(&record.profile.carrier_number)
+                .is_some_and(|it| number.could_mean(&it))
         };
         let alike = self.state.accounts.labelled(label..=label);
         alike.take(SEARCH_PAGE).filter(is_meant).collect()

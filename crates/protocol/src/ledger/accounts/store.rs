@@ -95,7 +95,9 @@ impl Accounts {
         labels: RangeInclusive<Label>,
     ) -> impl Iterator<Item = AccountRecord> + use<'_> {
         let (first, last) = labels.into_inner();
-        let found = self.by_label.range((first, Place::MIN)..=(last, Place::MAX));
+        let found = self
+            .by_label
+            .range((first, Place::MIN)..=(last, Place::MAX));
         found.filter_map(|(_, place)| self.all[*place as usize].record())
     }
 

@@ -63,6 +63,7 @@ struct Owner {
     adopts: Option<SecretKey>,
     adopted_seed: Option<[u8; 32]>,
     company: String,
+    carrier_number: &'static str,
     revision: u32,
     key_changes: usize,
 }
@@ -76,6 +77,7 @@ impl Owner {
             adopts: None,
             adopted_seed: None,
             company: company.into(),
+            carrier_number: "",
             revision: 0,
             key_changes: 0,
         }
@@ -110,6 +112,7 @@ impl Owner {
             keyring: Default::default(),
         };
         record.profile.company = self.company.clone();
+        record.profile.carrier_number = self.carrier_number.into();
         record.keyring.earlier_secrets = vec![[0; 16]; self.key_changes];
         record.keyring.adopted_seed = self.adopted_seed;
         let working = self.keys.iter().map(|(_, key)| key);

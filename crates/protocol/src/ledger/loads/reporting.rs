@@ -5,8 +5,8 @@ use crate::{
     ledger::Deployment,
     limits::QUOTAS_MAX,
     load::{
-        BARE_ROW_BYTES_MAX, LoadRow, LoadsPage, PadName, Reference, ReportedPost, ReportedRow, RoundReport, RowTerms,
-        row_bytes_max,
+        BARE_ROW_BYTES_MAX, LoadRow, LoadsPage, PadName, Reference, ReportedPost, ReportedRow,
+        RoundReport, RowTerms, row_bytes_max,
     },
     sheet::CheckedSheet,
 };

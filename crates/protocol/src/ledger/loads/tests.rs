@@ -1,3 +1,4 @@
+mod bars;
 mod budgets;
 mod carried;
 mod lives;
@@ -123,12 +124,15 @@ struct Ask {
     seen: Option<u64>,
     inputs: Vec<u8>,
     stage: u8,
+    network: Option<&'static str>,
 }
 
 impl Ask {
     fn row(&self, round: u64) -> LoadRow {
         let offer = |parameters| Offer {
-            network: None,
+            network: self
+                .network
+                .and_then(|it| crate::network::NetworkName::new(it).ok()),
             parameters,
             span: self.span.unwrap_or(Span::once(round + 1)),
             seen: self.seen.unwrap_or(round),
@@ -153,6 +157,7 @@ fn posting(number: u32, reference: u64, version: u64, lane: Option<u64>) -> Ask 
         seen: None,
         inputs: Vec::new(),
         stage: 0,
+        network: None,
     }
 }
 

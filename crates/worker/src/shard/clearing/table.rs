@@ -613,29 +613,30 @@ impl UnresolvedBatch {
             }
             let bars = self.bars.of(auction.number);
             lines.in_parts(inputs, counts, |part| {
-                let equivocators = resolve_in(schema, &part.lines, &self.overdrawn, bars, |stands| {
-                    let line = match stands {
-                        Stands::Sent(line) => line,
-                        Stands::Zeros { party, input } => {
-                            let input = usize::from(input);
-                            auction.group_equivocators.push(party);
-                            return push_zeros(&mut batch.inputs[input], party, &inputs[input]);
+                let equivocators =
+                    resolve_in(schema, &part.lines, &self.overdrawn, bars, |stands| {
+                        let line = match stands {
+                            Stands::Sent(line) => line,
+                            Stands::Zeros { party, input } => {
+                                let input = usize::from(input);
+                                auction.group_equivocators.push(party);
+                                return push_zeros(&mut batch.inputs[input], party, &inputs[input]);
+                            }
+                        };
+                        let form = &inputs[usize::from(line.input)];
+                        let bids = &mut batch.inputs[usize::from(line.input)];
+                        bids.counts[batch.auctions.len()] += 1;
+                        bids.senders.push(line.party);
+                        bids.slots.push(line.slot);
+                        let (clear, planes) =
+                            part.rows[line.content.row..].split_at(form.plaintext_bytes);
+                        bids.clear.extend_from_slice(clear);
+                        for (number, plane) in bids.sealed.iter_mut().enumerate() {
+                            plane.extend_from_slice(
+                                &planes[number * form.ciphertext_bytes..][..form.ciphertext_bytes],
+                            );
                         }
-                    };
-                    let form = &inputs[usize::from(line.input)];
-                    let bids = &mut batch.inputs[usize::from(line.input)];
-                    bids.counts[batch.auctions.len()] += 1;
-                    bids.senders.push(line.party);
-                    bids.slots.push(line.slot);
-                    let (clear, planes) =
-                        part.rows[line.content.row..].split_at(form.plaintext_bytes);
-                    bids.clear.extend_from_slice(clear);
-                    for (number, plane) in bids.sealed.iter_mut().enumerate() {
-                        plane.extend_from_slice(
-                            &planes[number * form.ciphertext_bytes..][..form.ciphertext_bytes],
-                        );
-                    }
-                });
+                    });
                 auction.equivocators.extend(equivocators);
             })?;
             batch.auctions.push(auction);

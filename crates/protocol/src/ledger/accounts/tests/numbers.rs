@@ -139,14 +139,31 @@ fn no_number_is_given_twice_and_an_account_keeps_its_own_in_every_role_and_deplo
     // Now the registrar's numbers include neither's, and one below them may be meant for somebody else.
     market.appoint(NEW, Some(5000), None);
     assert_eq!(market.join(NEW, &in_both_roles("New")), Ok(vec![1002; 2]));
-    assert_eq!(market.join(NEW, &in_both_roles("Late")), Ok(vec![5000; 2]));
+    assert_refused(market.join(NEW, &in_both_roles("Late")), "--first-number");
+    market.appoint(NEW, Some(FIRST_NUMBER), None);
+    assert_eq!(market.join(NEW, &in_both_roles("Late")), Ok(vec![1003; 2]));
 }
 
 #[test]
-fn an_account_takes_no_number_that_the_administrators_have_given_to_another() {
+fn the_administrators_give_no_accounts_number_to_another_and_an_account_takes_none_that_they_once_gave()
+ {
     let mut market = Market::new();
     market.join(OLD, &carrier("Guest")).unwrap();
-    market.admit(NEW, 1000, 1, "a stranger");
+    let bidders = vec![Bidder {
+        party: Party {
+            number: 1000,
+            role: 1,
+        },
+        key: key("a stranger").public().clone(),
+        quota: SMALL,
+    }];
+    let admission = Change::Admit {
+        deployment: NEW,
+        bidders: bidders.clone(),
+    };
+    assert_refused(market.enact(admission), "is an account's");
+    // As an earlier release let them.
+    market.0.state.deployments[NEW as usize].admit(&bidders, None);
     market.appoint(NEW, Some(FIRST_NUMBER), None);
     assert_eq!(market.join(NEW, &carrier("Guest").next()), Ok(vec![1001]));
 }
@@ -230,4 +247,75 @@ fn only_who_had_no_part_in_an_appointment_is_late_for_it() {
     market.enact(change).unwrap();
     let are_late = [0, 6].map(|it| market.0.was_appointed_without(&[OperatorId(it)], id));
     assert_eq!(are_late, [false, true]);
+}
+
+fn numbered(company: &str, carrier_number: &'static str) -> Owner {
+    Owner {
+        carrier_number,
+        ..carrier(company)
+    }
+}
+
+#[test]
+fn a_carrier_number_has_one_account_however_it_is_spelt_until_that_is_revoked() {
+    let mut market = Market::new();
+    market.appoint(NEW, Some(FIRST_NUMBER), None);
+    let acme = numbered("Acme", "MC-012345");
+    market.join(OLD, &acme).unwrap();
+    for spelling in [
+        "MC-012345",
+        "mc 12345",
+        "MC# 12,345",
+        "MC No. 12345",
+        "12345",
+    ] {
+        assert_refused(
+            market.join(NEW, &numbered("Thief", spelling)),
+            "that carrier number",
+        );
+    }
+    for (company, number) in [
+        ("Other", "USDOT 12345"),
+        ("None", "n/a"),
+        ("Neither", "n/a"),
+    ] {
+        market.join(OLD, &numbered(company, number)).unwrap();
+    }
+    let renumbered = numbered("Other", "MC12345").next();
+    assert_refused(market.join(OLD, &renumbered), "that carrier number");
+    let twins = ["One", "Two"].map(|it| numbered(it, "MC 7").declare(None));
+    assert_refused(
+        market.0.require_own_carrier_numbers(&twins),
+        "that carrier number",
+    );
+
+    market.revoke(OLD, 1000);
+    market
+        .join(OLD, &numbered("Acme anew", "MC 12345"))
+        .unwrap();
+    assert_refused(market.join(NEW, &acme.next()), "that carrier number");
+}
+
+#[test]
+fn the_directory_finds_a_company_by_the_start_of_its_name_or_by_its_number() {
+    let mut market = Market::new();
+    for (company, number) in [
+        ("The Acme Co.", "MC 1"),
+        ("ACME Freight", "DOT 1"),
+        ("Gone", "MC 2"),
+        ("Zed", ""),
+    ] {
+        market.join(OLD, &numbered(company, number)).unwrap();
+    }
+    market.revoke(OLD, 1002);
+    let found = |text: &str| {
+        let lookup = Lookup::Search(text.into());
+        let page = market
+            .0
+            .directory(market.deployment(OLD), &lookup, Onlooker::Other);
+        Vec::from_iter(page.profiles.iter().map(|(party, _)| party.number))
+    };
+    let searches = ["acme", "Acme F", "mc-1", "1", "gone", "freight"];
+    let expected: [&[u32]; 6] = [&[1000, 1001], &[1001], &[1000], &[1000, 1001], &[], &[]];
+    assert_eq!(searches.map(found), expected);
 }

@@ -1,0 +1,80 @@
+//! Loads that are offered to networks, and carriers that the registrar suspends.
+//!
+//! Every run checks that each party was shown just its own auctions, that the results are the central program's on
+//! just the bids that count, and that the record passes the audit.
+
+use crate::resting::lasting_market;
+use bulkhead_devnet::local::Node;
+use bulkhead_lab::{
+    cheaters::{Cheat, bidders::Trick},
+    simulate::{Cluster, INVITED, Member, Scenario, Size, Staged, simulate, stage},
+};
+use bulkhead_primitives::{OperatorId, Party};
+use std::time::Duration;
+
+const GATECRASHER: Party = Party { number: 3, role: 0 };
+
+fn market(shards: u16) -> Scenario {
+    let mut scenario = lasting_market(INVITED, shards);
+    scenario.exchange_mut().has_bars = true;
+    scenario.rogues.insert((0, GATECRASHER), Trick::Gatecrash);
+    scenario
+}
+
+fn play(scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Staged {
+    let staged = stage(0, scenario, script).unwrap();
+    for path in ["uninvited-bid-dropped", "suspended-bid-dropped"] {
+        assert!(
+            staged.took(path) > 0,
+            "{path:?} is not among {:#?}",
+            staged.passed.paths
+        );
+    }
+    staged
+}
+
+#[test]
+fn no_bid_counts_that_is_uninvited_or_suspended_and_a_limit_for_the_round_always_does() {
+    for shards in [1, 3] {
+        let staged = play(market(shards), async |_| {});
+        assert!(staged.took("group-input-went-to-hidden-auction") > 0);
+    }
+}
+
+#[test]
+fn two_operators_that_lie_about_who_may_bid_change_nothing() {
+    let mut scenario = market(2);
+    for operator in [0, 4] {
+        scenario
+            .cheats
+            .insert(OperatorId(operator), vec![Cheat::FalseBars]);
+    }
+    let staged = play(scenario, async |_| {});
+    for misdeed in [
+        "lied about who may bid",
+        "submitted an old change of who may bid",
+    ] {
+        assert!(staged.took(&format!("cheated: {misdeed}")) > 0);
+    }
+}
+
+/// A worker that restarts has the ledger from a snapshot, and may compute a window whose networks have changed since.
+#[test]
+fn workers_that_restart_again_and_again_bar_the_same_bids() {
+    play(market(1), async |cluster| {
+        for operator in (0..7).map(OperatorId) {
+            cluster.world.sleep(Duration::from_millis(3_100)).await;
+            let worker = Some(0);
+            cluster.boot(&Member::Node(Node { operator, worker }));
+        }
+    });
+}
+
+#[test]
+fn seeds_with_networks_and_suspensions_keep_every_promise() {
+    for seed in 690_000_000..690_000_008 {
+        if let Err(error) = simulate(seed, Size::Small) {
+            panic!("seed {seed} failed: {error}");
+        }
+    }
+}
