@@ -79,7 +79,7 @@ test("a network and a suspension on the board", { timeout: 4 * PATIENCE_MS }, as
   const acme = await visit("acme");
   await acme.see("#bidding tbody tr", /invited.*Secret/);
   await type("registrar desk suspend carrier-100001 --reason", "<i>double brokering");
-  await acme.see("#trouble", /suspended you.*from round 1 on.*<i>double brokering/);
+  await acme.see("#trouble", /suspended you.*Since round 1,.*<i>double brokering/);
   await acme.picture("suspended");
   await type("registrar desk lift carrier-100001");
   await acme.see("#trouble", "count again from round 2");

@@ -109,7 +109,7 @@ function showTrouble(heading, advice) {
 
 function suspended({ from_round: from, until_round: until, reason }) {
   const end = until === null ? "Ask the exchange about it." : `It is lifted, and your bids count again from round ${until}.`;
-  return ["The exchange has suspended you.", [`None of your bids counts from round ${from} on, even if it is saved. The reason: `, make("q", reason), ` ${end}`]];
+  return ["The exchange has suspended you.", [`Since round ${from}, no bid or answer of yours counts, even if it is saved. The reason: `, make("q", reason), ` ${end}`]];
 }
 
 function showStatus(status) {

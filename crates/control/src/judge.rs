@@ -208,6 +208,7 @@ impl Judge for LedgerJudge {
             Ok(
                 Entry::PartySeal(_)
                 | Entry::LaterKeySeal(_)
+                | Entry::Network(_)
                 | Entry::Account(AccountEntry::Accepted(_)),
             ) => Some(Bulk::Background),
             _ => None,

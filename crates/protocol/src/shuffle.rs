@@ -162,7 +162,7 @@ impl ParticipationBuilder {
 
     pub fn finish(self) -> Participation {
         let mut parties = Vec::new();
-        for (party, mut auctions) in self.0 {
+        for (party, mut auctions) in self.0.into_iter().filter(|(_, it)| !it.is_empty()) {
             auctions.sort_unstable();
             auctions.dedup();
             auctions.shrink_to_fit();

@@ -105,7 +105,7 @@ pub fn convert(encoded: &[u8], hash: Digest) -> Result<bulkhead_compiler::Compil
     let mut named = serde_json::to_value(codec::decode::<Compiled>(encoded)?)?;
     let inputs = named["program"]["interface"]["inputs"].as_array_mut();
     for input in inputs.into_iter().flatten() {
-        input["of_group"] = false.into();
+        input["flags"] = 0.into();
     }
     let outputs = named["program"]["interface"]["outputs"].as_array_mut();
     for output in outputs.into_iter().flatten() {

@@ -1,5 +1,7 @@
 //! What a sheet says about a load: rules D1 and D2.
 
+mod encoding;
+
 use super::{REFERENCE_BYTES_MAX, Reference, Span, TERMS_BYTES_MAX};
 use crate::{input_schema::InputSchema, network::NetworkName, sheet::Refusal};
 use bulkhead_primitives::{Party, Window};
@@ -18,11 +20,12 @@ pub struct LoadRow {
     /// In one window, a higher version replaces a lower one with the same reference.
     pub version: u64,
     /// `None` cancels.
+    #[serde(with = "encoding")]
     pub offer: Option<Box<Offer>>,
 }
 
 /// The load that a row asks for.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Offer {
     pub parameters: Vec<u64>,
     pub span: Span,

@@ -71,6 +71,7 @@ impl Registrar {
                 "company": profile.map(|(_, it)| &it.company),
                 "status": if suspension.until_round.is_some() { "lifted" } else { "suspended" },
                 "from_round": suspension.from.round,
+                "from_stage": suspension.from.stage,
                 "until_round": suspension.until_round,
                 "reason": suspension.reason,
             }))?;

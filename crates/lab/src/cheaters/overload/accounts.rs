@@ -1,11 +1,12 @@
-//! The dearest entry about accounts. Anybody can make it, with keys of its own.
+//! The dearest entries about accounts and networks. Anybody can make them, with keys of its own.
 
 use bulkhead_client::account::{Amendment, RecoveryCode};
 use bulkhead_host::Rng;
-use bulkhead_primitives::{SecretKey, codec};
+use bulkhead_primitives::{Party, SecretKey, codec};
 use bulkhead_protocol::{
     account::{APPLICATIONS_IN_A_BATCH, Acceptance, AccountEntry, Profile, ROLES_MAX},
     ledger::{Entry, Ledger},
+    network::{Edit, MEMBERS_MAX, NetworkChange, NetworkName},
 };
 use bytes::Bytes;
 
@@ -34,5 +35,18 @@ pub fn batches_of_strangers(ledger: &Ledger, random: &mut Rng) -> Option<Vec<Byt
             acceptance,
         ))));
     }
+    let parties = Vec::from_iter((0..MEMBERS_MAX as u32).map(|number| Party { number, role: 0 }));
+    let change = NetworkChange {
+        deployment: 0,
+        poster: parties[0],
+        serial: 0,
+        name: NetworkName::new("strangers").ok()?,
+        edit: Edit::Amend {
+            added: parties.clone(),
+            removed: parties,
+        },
+    };
+    let signed = change.sign(ledger.roster().genesis(), &SecretKey::generate(random));
+    entries.push(codec::encode(&Entry::Network(signed.into())));
     Some(entries)
 }
