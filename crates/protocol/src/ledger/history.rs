@@ -9,8 +9,11 @@ use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 pub(super) struct History<T> {
     latest: Arc<BTreeMap<Party, Arc<T>>>,
     /// What the values were before each of these windows, for the parties whose value changes there.
-    replaced: BTreeMap<Window, Arc<BTreeMap<Party, Option<Arc<T>>>>>,
+    replaced: BTreeMap<Window, Arc<Replaced<T>>>,
 }
+
+/// `None` for a party that had no value.
+type Replaced<T> = BTreeMap<Party, Option<Arc<T>>>;
 
 impl<T> Default for History<T> {
     fn default() -> Self {

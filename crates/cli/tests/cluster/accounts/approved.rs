@@ -89,11 +89,11 @@ impl Board {
     }
 
     fn audit(&self) -> Json {
-        name_auditor(self.market.run("bidder desk audit"), |it| {
+        name_auditor(self.market.run("bidder cluster/bidders/carrier-0 audit"), |it| {
             self.market.admin(it)
         });
         self.market
-            .run("bidder desk audit")
+            .run("bidder cluster/bidders/carrier-0 audit")
             .succeeds()
             .parse()
             .unwrap()
