@@ -38,7 +38,7 @@ A standing bid still spends its cap on such loads. The cure is a statement in th
 
 ## Left open on the pages
 
-None of these has a test yet.
+[A later entry](3121-standing-bids-that-fit-and-come-back.md) has ended 2153 and 2155. The others have no test yet.
 
 - A bid that cannot win gets a warning and no question, and a standing bid still spends its cap on such loads (finding 2153). The cure needs the rule to state what makes a bid eligible.
 - Another device's yes and no to an offer look alike (2154).

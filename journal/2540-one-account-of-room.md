@@ -18,6 +18,8 @@ Each has a test in `client/tests/bidder/withdrawals.rs`. Those for the first six
 
 ## What cannot be had
 
+[Parting sheets](3120-withdrawals-at-the-close.md) have since ended both corners that this leaves.
+
 A book only grows, and is finite. A withdrawal of an empty slot is not idle, since a cheater may hide a bid there that was signed on another device. So each distinct one is a fact that a book must keep, and a party can name millions.
 Some limit is therefore certain. The design only chooses that it falls on rows that withdraw nothing that five operators show.
 

@@ -95,7 +95,11 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     await enter("#standing", { title: "All", ...FLATBED, "linehaul is": "in all" });
     await button("Keep this standing bid").click();
     const others = loads.filter((it) => it.parameters.equipment !== "Flatbed").length;
-    await see("dialog", new RegExp(`${others} bids may be unable to win: “trailer”.*use up its cap`));
+    await see("dialog", new RegExp(`does not suit ${others} open auctions of those. It passes them over`));
+    await answer("Go back");
+    await page.locator("[name=only_suited]").uncheck();
+    await button("Keep this standing bid").click();
+    await see("dialog", new RegExp(`does not suit ${others} open auctions.*use up its cap`));
   });
 
   test("a withdrawal is sent while an amendment is under way, and outranks it", async (context) => {

@@ -71,6 +71,8 @@ export class StandingForm {
    */
   #factors = new Map();
   #value = make("div.fields");
+  #onlySuited = make("input", { type: "checkbox", name: "only_suited" });
+  #suiting = make("div");
   #outcome = outcomeBox();
 
   /**
@@ -125,6 +127,7 @@ export class StandingForm {
       this.#matches,
       make("h3", "What"),
       this.#value,
+      this.#suiting,
       make("p.wait", SHAM_POSTINGS, " Limit it to those whom you know."),
       make("div.row", make("button.primary", "Keep this standing bid"), clear),
       this.#outcome,
@@ -228,6 +231,10 @@ export class StandingForm {
       this.#fields.boxes[index].after(select);
     }
     fill(this.#value, this.#fields.labels);
+    this.#onlySuited.checked = terms?.only_suited ?? true;
+    const shows = "Operators see where you bid, so they can tell what it suits, as they can when you bid by hand.";
+    const choice = [make("label.row", this.#onlySuited, "only where my offer suits the load"), make("small", shows)];
+    fill(this.#suiting, input.claims_to_suit && choice);
   }
 
   /** @returns {StandingTerms} */
@@ -241,6 +248,7 @@ export class StandingForm {
       expires: new Date(this.#expiry.value).toISOString(),
       wins_max: this.#cap.valueAsNumber,
       won_by: this.#wonBy.value || null,
+      ...(this.#input().claims_to_suit && { only_suited: this.#onlySuited.checked }),
     };
   }
 
@@ -271,7 +279,7 @@ export class StandingForm {
    * @param {Input} input
    * @param {StandingTrial} trial
    */
-  #confirm(name, input, { terms, matches, examples }) {
+  #confirm(name, input, { terms, matches, unsuited, examples }) {
     const program = this.#program;
     const where = describeScope(program, terms);
     const shown = examples.slice(0, EXAMPLES_SHOWN);
@@ -280,12 +288,15 @@ export class StandingForm {
     const covered = this.#board.auctions.filter((it) => covers(program, terms, it.parameters));
     // A rate is not what would be bid.
     const value = input.schema.properties && Object.fromEntries(Object.entries(terms.value).filter(([it]) => !(it in terms.times)));
-    const misfits = doubtsOfFit(program, input, covered.map(({ parameters }) => ({ value, parameters })));
+    const guessed = () => doubtsOfFit(program, input, covered.map(({ parameters }) => ({ value, parameters })));
+    const known = unsuited > 0 ? [`Your offer does not suit ${count(unsuited, "open auction")} of those.`] : [];
+    const misfits = input.claims_to_suit ? known : guessed();
+    const outcome = terms.only_suited ? "It passes them over." : "Those would use up its cap too, so narrow its limits.";
     const paragraphs = [
       make("b", describeValue(program, terms)),
       where ? `Where: ${where}.` : make("b.wait", "It has no limits, so it bids in any auction."),
       `${now} It bids until it has won ${count(terms.wins_max, "auction")}.`,
-      misfits.length > 0 && make("b.wait", `${misfits.join(" ")} Those would use up its cap too, so narrow its limits.`),
+      misfits.length > 0 && make("b.wait", `${misfits.join(" ")} ${outcome}`),
       ...shown.map((it) =>
         make(
           "div.held",

@@ -37,7 +37,7 @@ export class Standing {
     this.#form = new StandingForm(program, board, () => (this.#lookAt = 0));
     const rules =
       "Your agent places these in every round, as long as it runs. It holds no more bids than you may still win, " +
-      "and leaves alone any auction in which you have bid by hand. They are kept on this device only.";
+      "and leaves alone any auction in which you have bid by hand. A new device of your account gets them back.";
     const heading = make("div", make("h2", "Your standing bids"), make("p.faint", rules));
     fill(element, this.#form.element, make("div.card.stack.first", heading, this.#list, this.#outcome));
   }
@@ -59,7 +59,7 @@ export class Standing {
 
   /** @param {StandingBid} standing */
   #card(standing) {
-    const { name, terms, won, state, hindrance } = standing;
+    const { name, terms, won, state, hindrance, backup_refusal: refusal } = standing;
     const [tone, words] = STATES[state];
     const covered = this.#board.auctions.filter((it) => covers(this.#program, terms, it.parameters));
     const open = covered.filter((it) => this.#board.hasBidIn(it)).length;
@@ -68,6 +68,7 @@ export class Standing {
       "div.held",
       make("div.row", make("h3.grow.verbatim", name), make(`span.status.${tone}`, words)),
       hindrance && make("p.bad", sentence(hindrance)),
+      refusal && make("p.wait", sentence(`a new device would not get it back yet: ${refusal}`)),
       make("p", describeScope(this.#program, terms) || "Every auction"),
       make("p.faint", describeValue(this.#program, terms)),
       make("p", `Won ${won} of ${terms.wins_max} · ${count(open, "open bid")} · until ${expiry}`),

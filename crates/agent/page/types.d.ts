@@ -40,6 +40,7 @@ export interface Input {
   of_group: boolean;
   mine: boolean;
   with_posting: boolean;
+  claims_to_suit: boolean;
   readers: string | null;
   schema: Schema;
 }
@@ -244,6 +245,7 @@ export interface StandingTerms extends Scope {
   expires: string;
   wins_max: number;
   won_by: string | null;
+  only_suited?: boolean;
 }
 
 export interface StandingBid {
@@ -252,12 +254,14 @@ export interface StandingBid {
   won: number;
   state: "bidding" | "hindered" | "awaiting_results" | "full" | "expired";
   hindrance: string | null;
+  backup_refusal: string | null;
 }
 
 /** What a standing bid would do. */
 export interface StandingTrial {
   terms: StandingTerms;
   matches: number;
+  unsuited: number;
   examples: (Auction & Priced)[];
 }
 

@@ -110,7 +110,8 @@ impl Client {
             .map_or(u64::MAX, |it| it.bids);
         let bids = orders.iter().filter(|it| it.value.is_some()).count() as u64;
         let spent = self.0.driver.look(move |it| it.spent_bids(window)).await?;
-        if bids > quota.saturating_sub(spent) {
+        // Withdrawals go whatever becomes of the bids beside them.
+        if bids > quota.saturating_sub(spent) && bids == orders.len() as u64 {
             let complaint = |index| (index, Refusal::OverBidQuota(quota).to_string());
             return Err(Error::Orders((0..orders.len()).map(complaint).collect()));
         }

@@ -175,7 +175,9 @@ impl Client {
             .await?;
         let room = usize::try_from(quota.saturating_sub(spent)).unwrap_or(usize::MAX);
         let mut offers = (0..posts.len()).filter(|it| posts[*it].load.is_some());
-        match offers.nth(room) {
+        // Cancellations go whatever becomes of the loads beside them.
+        let only_posts = posts.iter().all(|it| it.load.is_some());
+        match offers.nth(room).filter(|_| only_posts) {
             Some(first) => {
                 let reason = format!(
                     "the quota has no room from here on: {}",

@@ -208,7 +208,7 @@ impl Judge for LedgerJudge {
             Ok(
                 Entry::PartySeal(_)
                 | Entry::LaterKeySeal(_)
-                | Entry::Account(AccountEntry::Accepted(_)),
+                | Entry::Account(AccountEntry::Accepted(_) | AccountEntry::Backup(_)),
             ) => Some(Bulk::Background),
             _ => None,
         }

@@ -54,11 +54,13 @@ impl Intake {
         for Arrival { sheet, read_at } in self.without_thieves(arrivals, ledger, random) {
             if sheet.header.shard != self.seat.shard {
                 self.refuse(sheet.header.party, vec![sheet.id()], Refusal::Malformed);
-            } else if self.is_in_time(read_at) {
-                self.enter(sheet, ledger);
-            } else {
+            } else if !self.is_in_time(read_at) {
                 self.put_off(sheet.header.party, sheet.id());
                 self.keep_late_sheet(sheet, ledger);
+            } else if let Some(mark) = sheet.header.series().parting {
+                self.hold_parting_sheet(sheet, mark, ledger);
+            } else {
+                self.enter(sheet, self.roll_calls.next(), ledger);
             }
         }
         let taken = self.store.sheets().len() - before;
@@ -138,20 +140,21 @@ impl Intake {
         }
     }
 
-    fn enter(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
+    /// `roll_call` is the number of the first after the sheet came.
+    pub(crate) fn enter(&mut self, sheet: CheckedSheet, roll_call: u64, ledger: &Ledger) {
         let stamp = sheet.stamp();
         let stored = self.store.index(&stamp);
         if let Some(index) = stored.or_else(|| self.store.carried_index(&sheet.id())) {
-            return self.enter_stored(index, ledger);
+            return self.enter_stored(index, roll_call, ledger);
         }
         let summary = Summary::of(&sheet, self.store.shards);
         if self.admit(sheet.id(), &summary, || Some(&*sheet), ledger) {
             let index = self.keep_new(sheet, stamp, summary);
-            self.add_pending(index);
+            self.add_pending(index, roll_call);
         }
     }
 
-    fn enter_stored(&mut self, index: u32, ledger: &Ledger) {
+    fn enter_stored(&mut self, index: u32, roll_call: u64, ledger: &Ledger) {
         let sheet = self.store.at(index).clone();
         if self.signatures.is_false(index) {
             self.refuse(sheet.party(), vec![sheet.id()], Refusal::BadSignature);
@@ -162,7 +165,7 @@ impl Intake {
             // The receipt follows once the sheet is sighted.
             self.sightings.hasten(sheet.party(), index, self.ticks);
         } else if self.admit(sheet.id(), sheet.summary(), || sheet.read().ok(), ledger) {
-            self.add_pending(index);
+            self.add_pending(index, roll_call);
         }
     }
 }

@@ -7,7 +7,10 @@
 //! Operators never open what a record has sealed for its devices. They keep it, so that an owner who
 //! has nothing left but the recovery key can begin again.
 
+mod backup;
 mod encoding;
+
+pub use backup::{BACKUP_BYTES_MAX, Backup, NewBackup};
 
 use crate::limits::Quota;
 use bulkhead_primitives::{DeploymentId, Digest, PublicKey, SecretKey, Signature};
@@ -122,6 +125,7 @@ pub enum AccountEntry {
     Declared(Box<Declaration>),
     Accepted(Acceptance),
     NewCode(Box<NewCode>),
+    Backup(Box<NewBackup>),
 }
 
 /// A record that has another recovery key than the one before it.
@@ -340,12 +344,16 @@ impl AccountEntry {
             Self::Declared(declaration) => std::slice::from_ref(declaration),
             Self::NewCode(new) => std::slice::from_ref(&new.declaration),
             Self::Accepted(acceptance) => &acceptance.declarations,
+            Self::Backup(_) => &[],
         }
     }
 
     /// Whether the keys that it names have signed it. The ledger says if those may.
     #[must_use]
     pub fn verify(&self, genesis: &Digest) -> bool {
+        if let Self::Backup(it) = self {
+            return it.verify(genesis);
+        }
         if let Self::Accepted(it) = self {
             let digest = acceptance_digest(genesis, it.deployment, &it.declarations);
             if !has_signed(&it.registrar, &digest, &it.signature) {

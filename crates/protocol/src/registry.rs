@@ -3,7 +3,7 @@
 //!
 //! Every request may be repeated. An answer is believed once t + 1 operators give it.
 
-use crate::account::{AccountEntry, AccountRecord, KeyBytes, Mandate, Profile};
+use crate::account::{AccountEntry, AccountRecord, Backup, KeyBytes, Mandate, Profile};
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub enum Request {
     Directory(DeploymentId, DirectoryRequest),
     /// For a key that has no account to show them.
     Revocations(KeyBytes),
+    /// Only the devices of the party's account are shown it.
+    Backup(DeploymentId, Party),
 }
 
 impl Request {
@@ -46,6 +48,7 @@ pub enum Reply {
     Directory(DirectoryReply),
     /// The key's revoked parties, each with its deployment's name.
     Revocations(Vec<(String, Party)>),
+    Backup(Backup),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@
 use crate::{
     ledger::{Deployment, FormerKey},
     sheet::{Header, Sheet},
+    versions::Mark,
 };
 use bulkhead_primitives::PublicKey;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub struct Series {
     pub earlier_signers: u8,
     /// Whether it may take one of its key's [last sheets](crate::limits::LAST_RESORT_SHEETS). It only withdraws.
     pub is_last_resort: bool,
+    /// Set on a sheet of last resort that is to be taken only at the close, unless this process has signed later ones.
+    pub parting: Option<Mark>,
     /// Only in a sheet without rows, which nothing replaces.
     pub tombstones: Vec<Tombstone>,
 }
@@ -50,6 +53,7 @@ static NO_SERIES: Series = Series {
     disowns: false,
     earlier_signers: 0,
     is_last_resort: false,
+    parting: None,
     tombstones: Vec::new(),
 };
 
@@ -111,6 +115,7 @@ impl Header {
             && series.tombstones.len() <= tombstones_max
             && (self.later_key().is_some() || !names_earlier_keys)
             && (self.only_withdraws() || !series.is_last_resort)
+            && (series.is_last_resort || series.parting.is_none())
     }
 }
 
@@ -136,6 +141,7 @@ pub struct Outline {
     disowns: bool,
     earlier_signers: u8,
     pub is_last_resort: bool,
+    pub is_parting: bool,
 }
 
 impl Outline {
@@ -158,6 +164,7 @@ impl Outline {
             disowns: series.disowns,
             earlier_signers: series.earlier_signers,
             is_last_resort: series.is_last_resort,
+            is_parting: series.parting.is_some(),
         }
     }
 

@@ -91,6 +91,10 @@ impl OwnAccount {
         Ok(Registry::connect(&self.host, &self.cluster, key)?)
     }
 
+    pub(super) fn own_registry(&self) -> anyhow::Result<Registry> {
+        self.registry(self.device.clone())
+    }
+
     pub async fn view(&self) -> Result<AccountView, Problem> {
         let known = self.record.lock().clone();
         let registry = self.registry(self.device.clone())?;

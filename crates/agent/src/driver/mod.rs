@@ -357,6 +357,7 @@ impl AgentContext {
                 Err(error) = bidder.offer_successors() => return Err(error),
                 Err(error) = self.keep_tombstones(&bidder) => return Err(error),
                 Err(error) = bidder.place_standing_bids(), if duty == Duty::Standing => return Err(error),
+                Err(error) = self.keep_backup(&bidder), if duty == Duty::Standing => return Err(error),
             };
             bidder = bidder.under(round).await?;
         }

@@ -71,6 +71,8 @@ pub struct Input {
     pub mine: bool,
     /// Whether the poster can save it together with a posting.
     pub with_posting: bool,
+    /// Whether the rule says which bids suit an auction, so that a standing bid can keep to those.
+    claims_to_suit: bool,
     /// Who may read it as it is, besides its sender. Null for a sealed bid.
     readers: Option<String>,
     /// The JSON Schema of one bid. A quantity has its unit in `x-unit`.
@@ -166,6 +168,7 @@ impl Description {
             of_group: input.of_group,
             mine: input.senders.iter().any(is_mine),
             with_posting: interface.posted_inputs().any(|it| it.name == input.name),
+            claims_to_suit: super::standing::suiting::is_claimed(compiled, &input.name),
             readers: readers(&input.name),
             schema: documented(schema(interface, &input.shape), notes),
             csv_template: table::template(input, notes),

@@ -5,7 +5,7 @@ use super::{
     history::{History, Reading, Summary},
     loads::{Listings, Load, Loads},
     page::Page,
-    standing::StandingBid,
+    standing::{StandingBid, backup::BackedUp},
     tokens::Tokens,
     tombstones::{Position, Tombstones},
     webhook::Endpoint,
@@ -64,6 +64,9 @@ pub enum Copied {
 pub struct Orders {
     /// The oldest first.
     pub standing: Vec<StandingBid>,
+    /// `None` until the folder has read the party's backup.
+    #[serde(default)]
+    pub backed_up: Option<BackedUp>,
     pub following: Followed,
     /// How often that has changed.
     pub following_revision: u64,
@@ -93,6 +96,7 @@ pub enum Change {
     Copied(String, Copied),
     /// With the first round of their version.
     Standing(u64, Vec<StandingBid>),
+    BackedUp(u64, BackedUp),
     Following(u64, Followed),
     Tokens(Tokens),
     /// What has these names is to get tombstones.
@@ -115,6 +119,7 @@ impl Market {
     pub fn orders(&self, version: u64) -> &Orders {
         static NONE: Orders = Orders {
             standing: Vec::new(),
+            backed_up: None,
             following: Followed::new(),
             following_revision: 0,
         };
@@ -166,6 +171,9 @@ impl State {
             Change::Copied(name, copied) => drop(market.other_versions.insert(name, copied)),
             Change::Standing(version, all) => {
                 market.orders.entry(version).or_default().standing = all
+            }
+            Change::BackedUp(version, hashes) => {
+                market.orders.entry(version).or_default().backed_up = Some(hashes)
             }
             Change::Following(version, followed) => {
                 let orders = market.orders.entry(version).or_default();

@@ -1,6 +1,7 @@
 //! A broker and a small carrier join, trade and lose a device, on real processes.
 
 mod former_sheets;
+mod recovery;
 mod theft;
 
 use crate::{

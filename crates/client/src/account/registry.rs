@@ -9,7 +9,9 @@ use crate::{
 use bulkhead_host::{Host, Limits, LinkKind, Task};
 use bulkhead_primitives::{Committee, DeploymentId, Digest, OperatorId, Party, SecretKey};
 use bulkhead_protocol::{
-    account::{Acceptance, AccountEntry, AccountRecord, Declaration, KeyBytes, NewCode},
+    account::{
+        Acceptance, AccountEntry, AccountRecord, Backup, Declaration, KeyBytes, NewBackup, NewCode,
+    },
     genesis::{Cluster, Contact},
     ledger::Rejection,
     registry::{AccountView, DirectoryPage, Lookup, RegistrarView, Reply, Request},
@@ -111,6 +113,34 @@ impl Registry {
             _ => None,
         };
         self.agreed(&Request::Revocations(key), read).await
+    }
+
+    pub(super) async fn backup(&self, deployment: DeploymentId, party: Party) -> Option<Backup> {
+        let read = |reply: &Reply| match reply {
+            Reply::Backup(backup) => Some(backup.clone()),
+            _ => None,
+        };
+        self.agreed(&Request::Backup(deployment, party), read).await
+    }
+
+    pub(super) async fn submit_backup(&self, new: NewBackup) -> Result<(), AccountError> {
+        let is_kept = async || {
+            let kept = self.backup(new.deployment, new.party).await;
+            kept.as_ref() == Some(&new.backup)
+        };
+        let until_kept = async {
+            while !is_kept().await {
+                self.host.sleep(POLL).await;
+            }
+        };
+        let entry = AccountEntry::Backup(new.clone().into());
+        let reason = tokio::select! {
+            biased;
+            () = until_kept => return Ok(()),
+            reason = self.press(Request::Submit(entry)) => reason,
+        };
+        // The ledger also refuses an entry that it has taken.
+        (is_kept().await.then_some(())).ok_or(AccountError::Refused(reason))
     }
 
     /// As [`Client::directory`](crate::Client::directory).

@@ -10,7 +10,7 @@ use super::{
     reservations::Reservations,
     signing::loads::PostDraft,
     spending::{Expense, Margin},
-    submission::{Content, Obstacle, Submission},
+    submission::{Content, Obstacle, Setbacks, Submission},
 };
 use bulkhead_primitives::{Instant, Window};
 use bulkhead_protocol::{draws::Rows, limits::Quota, sheet::SheetId};
@@ -19,8 +19,6 @@ use std::{
     mem,
     sync::Arc,
 };
-
-const DRAWN_OUT: &str = "earlier processes of this party may have signed the rest of its quota for the round, in sheets that no operator shows";
 
 /// What a caller may wait for.
 #[derive(Clone)]
@@ -65,7 +63,7 @@ pub(super) struct Parts<'a> {
     pub reservations: &'a mut Reservations,
     pub recovery: &'a mut Recovery,
     pub outgoing: &'a mut Outgoing,
-    pub fates: &'a Fates,
+    pub fates: &'a mut Fates,
     /// The one call that may be signed in this step.
     pub signing: Option<CallId>,
 }
@@ -76,8 +74,7 @@ pub(super) struct Calls(BTreeMap<CallId, Waiting>);
 #[derive(Clone)]
 struct Waiting {
     needs: VecDeque<Need>,
-    /// The windows whose sheets it has waited for in vain.
-    unread: BTreeSet<Window>,
+    setbacks: Setbacks,
 }
 
 #[derive(Clone)]
@@ -85,8 +82,7 @@ enum Need {
     Call(Call),
     /// A reservation of this call's own, which draws ahead.
     RowsAhead(Window, Expense),
-    /// Rows for these orders.
-    Rows(Window, Expense, Vec<usize>),
+    Rows(Window, Expense),
     Reading(Window, Awaited),
     Signing(Arc<Submission>),
 }
@@ -103,8 +99,8 @@ enum Step {
 impl Calls {
     pub fn add(&mut self, id: CallId, call: Call) {
         let needs = [Need::Call(call)].into();
-        let unread = BTreeSet::new();
-        self.0.insert(id, Waiting { needs, unread });
+        let setbacks = Setbacks::default();
+        self.0.insert(id, Waiting { needs, setbacks });
     }
 
     pub fn has(&self, id: CallId) -> bool {
@@ -133,7 +129,7 @@ impl Calls {
                 break;
             };
             if let Some(id) = id {
-                self.end_reservation(id, is_granted, context);
+                self.end_reservation(id, is_granted);
             }
         }
         parts
@@ -143,17 +139,12 @@ impl Calls {
 
     /// The call goes on even if it has been outbid already, or two processes could keep each other from
     /// ever signing.
-    fn end_reservation(&mut self, id: CallId, is_granted: bool, context: &mut Context) {
+    fn end_reservation(&mut self, id: CallId, is_granted: bool) {
         let Some(call) = self.0.get_mut(&id) else {
             return;
         };
-        if let Some(Need::Rows(_, _, orders)) = call.needs.pop_front()
-            && !is_granted
-        {
-            self.0.remove(&id);
-            context
-                .effects
-                .push(Effect::Return(id, Err(Rejection::of(orders, DRAWN_OUT))));
+        if let Some(Need::Rows(..)) = call.needs.pop_front() {
+            call.setbacks.is_drawn_out = !is_granted;
         }
     }
 
@@ -238,7 +229,7 @@ impl Waiting {
                 reserve_unless(ranges.has_range(window, &context.me), window, None)
             }
             Need::RowsAhead(window, expense) => reserve_unless(false, window, Some(expense)),
-            Need::Rows(window, expense, _) => {
+            Need::Rows(window, expense) => {
                 reserve_unless(ranges.drawn(window).covers(&expense), window, Some(expense))
             }
             Need::Call(Call::Stock(window, quota)) => {
@@ -264,12 +255,12 @@ impl Waiting {
                 if !has_ended
                     || (awaited.is_joined && !recovery.has_all_sheets(window, ranges, &context.me))
                 {
-                    self.unread.insert(window);
+                    self.setbacks.unread.insert(window);
                 }
                 Step::Met
             }
             Need::Call(Call::Submit(ref submission)) => Step::Becomes(plan(submission)),
-            Need::Signing(ref submission) => sign(id, submission, &self.unread, parts, context),
+            Need::Signing(ref submission) => sign(id, submission, &self.setbacks, parts, context),
         }
     }
 }
@@ -328,7 +319,7 @@ fn plan(submission: &Arc<Submission>) -> Vec<Need> {
 fn sign(
     id: CallId,
     submission: &Arc<Submission>,
-    unread: &BTreeSet<Window>,
+    setbacks: &Setbacks,
     parts: &mut Parts,
     context: &mut Context,
 ) -> Step {
@@ -352,11 +343,9 @@ fn sign(
     if *signing != Some(id) {
         return Step::Waits;
     }
-    match submission.sign_and_send(unread, register, ranges, outgoing, fates, context) {
+    match submission.sign_and_send(setbacks, register, ranges, outgoing, fates, context) {
         Ok(outcome) => Step::Returns(Ok(outcome)),
         Err(Obstacle::Rejected(rejection)) => Step::Returns(Err(rejection)),
-        Err(Obstacle::Undrawn(window, expense, orders)) => {
-            after(Need::Rows(window, *expense, orders))
-        }
+        Err(Obstacle::Undrawn(window, expense)) => after(Need::Rows(window, *expense)),
     }
 }

@@ -6,6 +6,7 @@
 
 use super::{
     context::{Context, Effect},
+    merging::is_mergeable,
     receipt_room::ReceiptRoom,
     records::JournalRecord,
     rekeying::is_rekeyable,
@@ -18,8 +19,10 @@ use crate::{
 use bulkhead_primitives::{Committee, Instant, OperatorId, Time, Window};
 use bulkhead_protocol::{
     incarnation::{KnownIncarnations, Scope},
+    limits::PARTING_SHEETS_A_PROCESS,
     receipt::{Basis, Receipt, ReceiptTally},
     sheet::{Refusal, SheetId},
+    versions::Mark,
 };
 use std::{collections::BTreeMap, mem, sync::Arc};
 
@@ -34,6 +37,8 @@ pub(super) struct Fates {
     /// How many sheets are pending in each window.
     pending_in: BTreeMap<Window, usize>,
     last_position: Position,
+    /// The sheets that were signed beside withdrawals and never sent, each with its round.
+    withheld: BTreeMap<SheetId, (u64, Verdict)>,
     pub resends: Resends,
     /// By round.
     receipt_rooms: BTreeMap<u64, ReceiptRoom>,
@@ -62,8 +67,10 @@ struct Pending {
     refusals: BTreeMap<OperatorId, Refusal>,
     /// Why t + 1 operators would not receipt it while its window was open.
     objected: Option<Refusal>,
-    /// It is refused, which is told only once the next key has signed it.
-    awaits_next_key: bool,
+    /// It is refused, which is told only once another part has looked for a sheet that stands in for it.
+    is_refusal_kept_back: bool,
+    /// A later parting sheet says all that it does, so it is sent again only for its verdict.
+    is_shelved: bool,
 }
 
 /// What the other parts must know of a sheet's progress.
@@ -77,6 +84,8 @@ pub(super) enum Milestone {
     Receipted,
     /// Party seals have struck it, and it is to be signed under the next key.
     KeyReplaced,
+    /// It withdraws, has found no room, and is not in the agreed set.
+    LeftOut,
     Settled,
 }
 
@@ -91,7 +100,7 @@ impl Pending {
 
     /// Whether it is worth sending to this operator.
     fn lacks(&self, operator: OperatorId) -> bool {
-        self.is_sent && !self.awaits_next_key && !self.tally.counts(operator)
+        self.is_sent && !self.is_refusal_kept_back && !self.tally.counts(operator)
     }
 }
 
@@ -125,7 +134,8 @@ impl Fates {
             checks: BTreeMap::new(),
             refusals: BTreeMap::new(),
             objected: None,
-            awaits_next_key: false,
+            is_refusal_kept_back: false,
+            is_shelved: false,
         };
         self.pending.insert(self.last_position, pending);
         true
@@ -147,6 +157,11 @@ impl Fates {
                 if let Some((_, pending)) = self.pending_mut(id) {
                     pending.objected = Some(*reason);
                 }
+            }
+            JournalRecord::Withheld(round, id, reason) => {
+                let fate = Fate::Refused(*reason);
+                self.withheld
+                    .insert(*id, (*round, Verdict { fate, at: now }));
             }
             JournalRecord::Receipt(receipt) => {
                 let round = receipt.promise.statement.shard.window.round;
@@ -173,6 +188,17 @@ impl Fates {
         for operator in context.me.roster.committee().operators() {
             self.resends
                 .note_sent((sheet.window(), operator), position, context);
+        }
+    }
+
+    /// A new parting sheet is about to be sent in the window. Operators hold only the last one beside it.
+    pub fn shelve_parting_sheets(&mut self, window: Window, mark: Mark) {
+        let is_own_parting = |it: &&mut Pending| {
+            it.sheet.window() == window && it.sheet.sheet.header.series().parting == Some(mark)
+        };
+        let latest_first = self.pending.values_mut().rev().filter(is_own_parting);
+        for pending in latest_first.skip(PARTING_SHEETS_A_PROCESS - 1) {
+            pending.is_shelved = true;
         }
     }
 
@@ -217,6 +243,7 @@ impl Fates {
         for position in positions {
             if let Some(pending) = self.pending.get_mut(&position)
                 && pending.lacks(operator)
+                && !pending.is_shelved
             {
                 pending.checks.remove(&operator);
                 sheets.push(pending.sheet.clone());
@@ -232,8 +259,13 @@ impl Fates {
     /// The windows up to this one are agreed. An operator that has turned a sheet away for now has forgotten
     /// it, and gives its last word only when it is asked again.
     pub fn ask_for_verdicts(&mut self, agreed: Window, context: &Context) {
-        for (position, pending) in &self.pending {
+        for (position, pending) in &mut self.pending {
             let window = pending.sheet.window();
+            if window <= agreed && mem::take(&mut pending.is_shelved) {
+                for operator in context.me.roster.committee().operators() {
+                    self.resends.hurry((window, operator), *position, context);
+                }
+            }
             for (operator, reason) in &pending.refusals {
                 if window <= agreed && !reason.is_final() {
                     self.resends.hurry((window, *operator), *position, context);
@@ -387,7 +419,7 @@ impl Fates {
         let pending = self
             .pending
             .get_mut(position)
-            .filter(|pending| pending.is_sent && !pending.awaits_next_key);
+            .filter(|pending| pending.is_sent && !pending.is_refusal_kept_back);
         let is_lacking = pending
             .as_ref()
             .is_some_and(|pending| pending.lacks(operator));
@@ -427,8 +459,16 @@ impl Fates {
         match pending.objection(one_honest, Refusal::is_final) {
             Some(Refusal::Forgotten) => self.settle(id, Fate::Forgotten, context),
             Some(Refusal::Revoked) if is_rekeyable(&pending.sheet, &context.me) => {
-                pending.awaits_next_key = true;
+                pending.is_refusal_kept_back = true;
                 self.milestones.push((Milestone::KeyReplaced, *id, window));
+            }
+            Some(Refusal::Late)
+                if is_mergeable(&pending.sheet, context)
+                    && (pending.objected.is_some_and(lacks_room)
+                        || pending.sheet.sheet.header.series().is_last_resort) =>
+            {
+                pending.is_refusal_kept_back = true;
+                self.milestones.push((Milestone::LeftOut, *id, window));
             }
             Some(reason) => self.settle(id, Fate::Refused(reason), context),
             None => {}
@@ -485,6 +525,7 @@ impl Fates {
         self.receipt_rooms = self.receipt_rooms.split_off(&first_kept);
         self.known
             .retain(|_, known| known.sheet.window().round >= first_kept);
+        self.withheld.retain(|_, (round, _)| *round >= first_kept);
     }
 
     pub fn incarnations(&self) -> &BTreeMap<Scope, KnownIncarnations> {
@@ -493,6 +534,15 @@ impl Fates {
 
     pub fn sheet(&self, id: &SheetId) -> Option<&Arc<SheetWithValues>> {
         Some(&self.known.get(id)?.sheet)
+    }
+
+    pub fn sheets_in(&self, window: Window) -> impl Iterator<Item = &Arc<SheetWithValues>> {
+        let sheets = self.known.values().map(|it| &it.sheet);
+        sheets.filter(move |it| it.window() == window)
+    }
+
+    pub fn pending_in(&self, window: Window) -> usize {
+        self.pending_in.get(&window).copied().unwrap_or(0)
     }
 
     /// Whether the sheet was signed on this folder.
@@ -504,7 +554,10 @@ impl Fates {
 
     pub fn status(&self, id: &SheetId) -> Status {
         match self.known.get(id) {
-            None => Status::Unknown,
+            None => match self.withheld.get(id) {
+                Some((_, verdict)) => Status::Settled(*verdict),
+                None => Status::Unknown,
+            },
             Some(Known {
                 verdict: Some(verdict),
                 ..
@@ -563,7 +616,7 @@ impl Fates {
             };
             let objection = |it: &Pending| {
                 let heard = it.objection(committee.one_honest(), |_| true);
-                it.objected.or(heard).filter(|_| !it.awaits_next_key)
+                it.objected.or(heard).filter(|_| !it.is_refusal_kept_back)
             };
             Progress {
                 sheet: known.sheet.clone(),

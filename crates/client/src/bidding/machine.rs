@@ -4,7 +4,7 @@ use super::{
     calls::{Call, Calls, Parts},
     context::{CallId, Context, Durable, Effect, Job, JobId, OWN_CALL},
     fates::{Fates, Milestone, Outlook, Status},
-    merging::{Facts, Merger, Merging, Step, is_mergeable},
+    merging::{Facts, Merger, Merging, Step, Verdicts, is_mergeable},
     names::{NamedRequest, Names},
     outgoing::Outgoing,
     ranges::Ranges,
@@ -75,6 +75,7 @@ pub(crate) struct Bidding {
     fates: Fates,
     rekeying: Rekeying,
     merging: Merging,
+    verdicts: Verdicts,
     successors: Successors,
     /// These have become durable since the last step, and share a frame.
     durable: Vec<Arc<SheetWithValues>>,
@@ -159,6 +160,7 @@ impl Bidding {
             .hold_back(self.rivals.holds_back_reserving(), context);
         self.advance_calls(signing, context);
         self.merge_withdrawals(context);
+        self.judge_withdrawals(context);
         self.sync_new_sheets(context);
         self.fates.resend_due(context);
     }
@@ -170,7 +172,7 @@ impl Bidding {
             reservations: &mut self.reservations,
             recovery: &mut self.recovery,
             outgoing: &mut self.outgoing,
-            fates: &self.fates,
+            fates: &mut self.fates,
             signing,
         };
         self.calls.advance(&mut parts, context);
@@ -212,6 +214,18 @@ impl Bidding {
         }
     }
 
+    fn judge_withdrawals(&mut self, context: &mut Context) {
+        for (id, by) in self.verdicts.advance(&self.fates, context) {
+            let round = self.fates.sheet(&id).map(|it| it.window().round);
+            if let Some((by, round)) = by.zip(round) {
+                context.append(round, JournalRecord::Successor(id, by));
+                self.follow(id, by);
+            }
+            self.fates
+                .settle(&id, Fate::Refused(Refusal::Late), context);
+        }
+    }
+
     fn sign_merged(&mut self, merger: &Merger, context: &mut Context) {
         let window = merger.window;
         let me = &context.me;
@@ -225,11 +239,16 @@ impl Bidding {
         }
         let range = self.ranges.ours(me.shard(window));
         let merged = merger.sign(range, &self.register, &rule.program, context);
-        tracing::info!(
-            path = "withdrawals-merged",
-            sheets = merger.followed.len(),
-            "the operators have no other room"
-        );
+        if merger.is_parting {
+            tracing::info!(path = "parting-sheet", "withdrawals wait for room");
+            self.fates.shelve_parting_sheets(window, range.mark);
+        } else {
+            tracing::info!(
+                path = "withdrawals-merged",
+                sheets = merger.followed.len(),
+                "the operators have no other room"
+            );
+        }
         self.merging
             .note_signed(merger, merged.id, calendar, context);
         let rivalry = merger.is_outranked.then_some(Rivalry::Shown);
@@ -356,13 +375,18 @@ impl Bidding {
         context.effects.push(Effect::Submit { sheets, questions });
     }
 
-    fn pass_on_milestones(&mut self, context: &Context) {
+    fn pass_on_milestones(&mut self, context: &mut Context) {
         for (milestone, id, window) in self.fates.take_milestones() {
             self.merging.note_news();
             match milestone {
                 Milestone::LacksRoom { is_sure } => self.note_no_room(&id, is_sure, context),
                 Milestone::Receipted => self.rivals.press(&id),
                 Milestone::KeyReplaced => self.rekeying.add(self.fates.sheet(&id).cloned()),
+                Milestone::LeftOut => {
+                    if let Some(sheet) = self.fates.sheet(&id) {
+                        self.verdicts.add(sheet.clone(), context);
+                    }
+                }
                 Milestone::Settled => {
                     self.rivals.forget(&id, window);
                     if self.has_disowned(&id, context) {
@@ -412,6 +436,7 @@ impl Bidding {
             }
         }
         let Some(window) = self.recovery.end_reading(id) else {
+            self.verdicts.take_reading(id, &sheets);
             let foreign = sheets.iter().filter(|sheet| !self.fates.is_ours(&sheet.id));
             return self.rivals.take_reading(id, foreign, &mut self.ranges);
         };
@@ -504,7 +529,7 @@ impl Bidding {
     pub fn jobs(&self) -> impl Iterator<Item = &Job> {
         let questions = self.reservations.jobs().chain(self.rivals.jobs());
         let fetches = self.recovery.jobs().chain(self.rekeying.jobs());
-        questions.chain(fetches)
+        questions.chain(fetches).chain(self.verdicts.jobs())
     }
 
     /// See [`Overload`](crate::answer_times::Overload).
@@ -564,6 +589,11 @@ impl Bidding {
         let is_kept = round >= self.first_kept_round || self.recalled_rounds.contains(&round);
         let mut all = is_kept.then(|| self.fates.progress(round, committee))?;
         all.retain(|it| self.decider(it.sheet.id) == it.sheet.id);
+        // Until a parting sheet counts, the requests that it repeats speak for themselves.
+        all.retain(|it| {
+            let is_parting = it.sheet.sheet.header.series().parting.is_some();
+            !is_parting || self.fates.outlook(&it.sheet.id) == Outlook::Counts
+        });
         Some(all)
     }
 

@@ -31,6 +31,8 @@ pub enum JournalRecord {
     Named(Arc<NamedRequest>),
     /// The second sheet stands in for the first. It comes after both.
     Successor(SheetId, SheetId),
+    /// In this round, a request's withdrawals were sent, and this sheet of its bids was over a strict quota.
+    Withheld(u64, SheetId, Refusal),
 }
 
 /// Whether the workers show that another process has reserved above a sheet's range.

@@ -119,7 +119,7 @@ impl Register {
             let highest = header.bids.iter().map(|it| it.version).max();
             signed.of_bid_sheets.extend(highest);
         }
-        if series.is_last_resort {
+        if series.is_last_resort && series.parting.is_none() {
             signed.last_resorts.push(sheet.clone());
         }
         for (index, bid) in header.bids.iter().enumerate() {

@@ -20,8 +20,10 @@ use super::{
 };
 use crate::sheet::{Origin, SheetWithValues, Subject};
 use bulkhead_primitives::{SeedEpoch, Window};
-use bulkhead_protocol::{limits::Quota, versions};
+use bulkhead_protocol::{limits::Quota, sheet::Refusal, versions};
 use std::{collections::BTreeSet, sync::Arc};
+
+const DRAWN_OUT: &str = "earlier processes of this party may have signed the rest of its quota for the round, in sheets that no operator shows";
 
 /// To draft or sign more orders than this is heavy work.
 pub(crate) const LIGHT_ORDERS: usize = 256;
@@ -52,8 +54,17 @@ pub(crate) enum Content {
 /// Why nothing has been sent.
 pub(super) enum Obstacle {
     Rejected(Rejection),
-    /// These orders take rows that we have not drawn. They can be signed once we have.
-    Undrawn(Window, Box<Expense>, Vec<usize>),
+    /// It takes rows that we have not drawn, and can be signed once we have.
+    Undrawn(Window, Box<Expense>),
+}
+
+/// What a call has waited for in vain.
+#[derive(Default, Clone)]
+pub(super) struct Setbacks {
+    /// The windows in which no quorum has shown the party's sheets.
+    pub unread: BTreeSet<Window>,
+    /// Whether no rows were left to draw.
+    pub is_drawn_out: bool,
 }
 
 impl From<Rejection> for Obstacle {
@@ -140,27 +151,35 @@ impl Submission {
         }
     }
 
-    /// Signs, and puts the sheets on their way. If it fails, it has changed nothing. `unread` are the windows
-    /// in which we have waited in vain for the party's sheets.
+    /// Signs, and puts the sheets on their way. If it fails, it has changed nothing.
     pub(super) fn sign_and_send(
         &self,
-        unread: &BTreeSet<Window>,
+        setbacks: &Setbacks,
         register: &mut Register,
         ranges: &mut Ranges,
         outgoing: &mut Outgoing,
-        fates: &Fates,
+        fates: &mut Fates,
         context: &mut Context,
     ) -> Result<Outcome, Obstacle> {
-        let signing = self.sign(unread, register, ranges, context)?;
+        let mut signing = self.sign(&setbacks.unread, register, ranges, context)?;
         let window = self.window;
         self.check_room(&signing, register, fates, &context.me)?;
         if let Some(quota) = self.strict_quota {
             let nothing = Expense::nothing(quota, window, register, &context.me);
-            let expense = expense_of(&signing, nothing)?;
-            // Sheets that are hidden from us may have used the rest, and the party would overdraw.
-            if !ranges.drawn(window).take(&expense) {
-                let orders = signing.orders_by_sheet.into_values().flatten();
-                return Err(Obstacle::Undrawn(window, expense.into(), orders.collect()));
+            match expense_of(&signing, nothing) {
+                Ok(expense) if ranges.drawn(window).take(&expense) => {}
+                // Sheets that are hidden from us may have used the rest, and the party would overdraw.
+                Ok(expense) if !setbacks.is_drawn_out => {
+                    return Err(Obstacle::Undrawn(window, expense.into()));
+                }
+                _ if self.has_withdrawals_apart(&signing) => {
+                    self.withhold_bids(&mut signing, quota, fates, context);
+                }
+                Ok(_) => {
+                    let orders = signing.orders_by_sheet.into_values().flatten();
+                    return Err(Rejection::of(orders, DRAWN_OUT).into());
+                }
+                Err(rejection) => return Err(rejection.into()),
             }
         }
 
@@ -180,6 +199,33 @@ impl Submission {
         })
     }
 
+    /// A plan counts as a whole.
+    fn has_withdrawals_apart(&self, signing: &Signing) -> bool {
+        let withdraws = |it: &Arc<SheetWithValues>| it.sheet.header.only_withdraws();
+        self.kept_serials.is_none() && signing.fresh.iter().any(withdraws)
+    }
+
+    /// Leaves only the withdrawals to be sent. The other sheets are refused, and never leave this process.
+    fn withhold_bids(
+        &self,
+        signing: &mut Signing,
+        quota: Quota,
+        fates: &mut Fates,
+        context: &mut Context,
+    ) {
+        let round = self.window.round;
+        let reason = match self.content {
+            Content::Loads(..) => Refusal::OverPostingQuota(quota.postings),
+            Content::Bids(..) | Content::Notice(..) => Refusal::OverBidQuota(quota.bids),
+        };
+        let places = |it: &mut Arc<SheetWithValues>| !it.sheet.header.only_withdraws();
+        for sheet in signing.fresh.extract_if(.., places) {
+            let record = JournalRecord::Withheld(round, sheet.id, reason);
+            fates.recall(&record, context.wall_clock);
+            context.append(round, record);
+        }
+    }
+
     fn check_room(
         &self,
         signing: &Signing,
@@ -188,8 +234,7 @@ impl Submission {
         me: &Identity,
     ) -> Result<(), Rejection> {
         // A withdrawal goes whatever is beside it, and standing bids are cut by the operators' objections.
-        let withdraws = |it: &Arc<SheetWithValues>| it.sheet.header.only_withdraws();
-        let goes_anyway = self.kept_serials.is_some() || signing.fresh.iter().any(withdraws);
+        let goes_anyway = self.kept_serials.is_some() || self.has_withdrawals_apart(signing);
         let Some(ceiling) = self.ceiling.filter(|_| !goes_anyway) else {
             return Ok(());
         };

@@ -7,7 +7,7 @@ use crate::{
     set_reserves, test_with,
     withheld::withholding,
 };
-use bulkhead_client::{Client, Error, Fate, Order, Post};
+use bulkhead_client::{Client, Error, Fate, Order, Post, RequestName};
 use bulkhead_protocol::{bidder::Reply, limits::Quota, load::Ending, sheet::Refusal};
 use bulkhead_simulator::LinkConditions;
 use serde_json::json;
@@ -302,5 +302,56 @@ fn bids_that_were_lost_with_a_disk_take_nothing_from_a_strict_quota() {
             !is_over_quota(carrier.submit(WINDOW, bids(1)).await),
             "a party with no bid in any book is over its quota"
         );
+    });
+}
+
+/// A named request is answered alike by the next process, which signs nothing.
+#[test]
+fn under_a_strict_quota_withdrawals_go_although_the_bids_beside_them_do_not() {
+    test_with(with_groups(), async |exchange| {
+        let mut carrier = exchange.client(CARRIER).await;
+        assert_eq!(send(&carrier, trucks(0)).await, Fate::Saved);
+        for _ in 0..2 {
+            let mut orders = bids(13);
+            orders[12].value = None;
+            let name = Some(RequestName::new("both"));
+            let tickets = carrier.submit_named(WINDOW, name, orders).await;
+            let tickets = tickets.expect("a withdrawal is refused with the bids beside it");
+            for ticket in tickets {
+                let expected = match ticket.orders[..] {
+                    [12] => Fate::Saved,
+                    _ => Fate::Refused(Refusal::OverBidQuota(12)),
+                };
+                assert_eq!(ticket.verdict().await.unwrap().fate, expected);
+            }
+            assert_eq!(carrier.sheets(0).await.unwrap().len(), 2);
+            carrier.flush().await.unwrap();
+            exchange.machine(CARRIER).crash();
+            carrier = exchange.client(CARRIER).await;
+        }
+        assert!(!is_over_quota(carrier.submit(WINDOW, bids(11)).await));
+    });
+}
+
+#[test]
+fn a_cancellation_goes_although_earlier_processes_have_drawn_all_postings() {
+    test_with(lane(QUOTA), async |exchange| {
+        for lost in 0..2 {
+            let shipper = after_a_lost_disk(&exchange, SHIPPER).await;
+            sign_posts(&shipper, loads(12 * lost..12 * lost + 12))
+                .await
+                .unwrap();
+            exchange.world.sleep(A_WHILE).await;
+        }
+        let shipper = after_a_lost_disk(&exchange, SHIPPER).await;
+        assert!(is_over_quota(sign_posts(&shipper, loads(30..31)).await));
+        let posts = [loads(30..31), vec![Post::cancel(0)]].concat();
+        for ticket in sign_posts(&shipper, posts).await.unwrap() {
+            let expected = match ticket.orders[..] {
+                [1] => Fate::Saved,
+                _ => Fate::Refused(Refusal::OverPostingQuota(12)),
+            };
+            assert_eq!(ticket.verdict().await.unwrap().fate, expected);
+        }
     });
 }

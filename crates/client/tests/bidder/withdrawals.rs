@@ -208,16 +208,14 @@ fn a_withdrawal_without_room_is_contested_by_a_higher_bid_that_was_there_before(
     });
 }
 
-/// Finding 2400, open where administrators close by hand.
+/// Finding 2400.
 #[test]
-#[should_panic(expected = "a withdrawal has missed a close by hand")]
 fn any_number_of_withdrawals_is_saved_before_a_close_by_hand() {
     after_a_flood(async |exchange, carrier| {
+        let mut tickets = Vec::new();
         for auction in 0..40 {
-            carrier
-                .submit(WINDOW, vec![withdrawal(auction)])
-                .await
-                .unwrap();
+            let submitted = carrier.submit(WINDOW, vec![withdrawal(auction)]).await;
+            tickets.extend(submitted.unwrap());
             exchange.world.sleep(Duration::from_secs(1)).await;
         }
         let wins = wins_of(exchange, &carrier).await;
@@ -225,12 +223,82 @@ fn any_number_of_withdrawals_is_saved_before_a_close_by_hand() {
             wins.first() == Some(&40),
             "a withdrawal has missed a close by hand"
         );
+        assert_saved(Ok(tickets)).await;
     });
 }
 
-/// Finding 2400, open for slots in which no operator shows a bid.
+/// Each has far more parting sheets than operators hold of it, and the last are signed as the window closes.
 #[test]
-#[should_panic(expected = "a withdrawal of empty slots is refused")]
+fn eight_devices_withdraw_until_a_close_by_hand_and_each_is_told_the_truth() {
+    after_a_flood(async |exchange, carrier| {
+        let devices = join_all((0..8).map(|it| device(exchange, it))).await;
+        let give = async |(number, device): (u32, &Client)| {
+            let mut tickets = Vec::new();
+            for step in 0..30 {
+                let pause = exchange.world.sleep(Duration::from_secs(1));
+                let auction = step * 8 + number;
+                let submitted = device.submit(WINDOW, vec![withdrawal(auction)]).await;
+                tickets.extend(submitted.unwrap().into_iter().map(|it| (auction, it)));
+                if step < 29 {
+                    pause.await;
+                }
+            }
+            tickets
+        };
+        let tickets = join_all((0..).zip(&devices).map(give)).await;
+        let wins = wins_of(exchange, &carrier).await;
+        assert!(wins.first() >= Some(&(27 * 8)), "{wins:?}");
+        for (auction, ticket) in tickets.into_iter().flatten() {
+            let fate = ticket.verdict().await.unwrap().fate;
+            let is_refused = matches!(fate, Fate::Refused(_));
+            assert_eq!(is_refused, wins.contains(&auction), "{auction}: {fate:?}");
+        }
+    });
+}
+
+/// The operators show the carrier none of the phone's sheets before the close.
+#[test]
+fn a_withdrawal_that_has_missed_a_hidden_bid_is_not_called_saved() {
+    let quota = Quota {
+        bids: 4,
+        sheets: 1,
+        ..Quota::UNLIMITED
+    };
+    let setup = Setup {
+        quota,
+        auctions: vec![vec![SHIPPER.to_word(), 100]; LOADS as usize],
+        ..Setup::default()
+    };
+    test_with(setup, async |exchange| {
+        leave_no_spare_sheet(&exchange, quota).await;
+        let hidden = Order {
+            slot: 3,
+            ..offer(LOADS - 1, 400)
+        };
+        assert_eq!(send(&device(&exchange, 0).await, hidden).await, Fate::Saved);
+        let is_open = Arc::new(AtomicBool::new(true));
+        let switch = is_open.clone();
+        let hide: Lie = Arc::new(move |_, mut reply| {
+            if let Reply::MySheets { sheets, .. } = &mut reply
+                && switch.load(Relaxed)
+            {
+                sheets.clear();
+            }
+            Some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, hide).await;
+        let orders = (0..4).flat_map(of_empty_slots).collect();
+        let mut tickets = carrier.submit(WINDOW, orders).await.unwrap();
+        exchange.world.sleep(A_WHILE).await;
+        is_open.store(false, Relaxed);
+        exchange.admin.close(WINDOW).await;
+        let fate = tickets.remove(0).verdict().await.unwrap().fate;
+        assert!(matches!(fate, Fate::Refused(_)), "{fate:?}");
+    });
+}
+
+/// Finding 2400.
+#[test]
 fn any_number_of_empty_slots_is_withdrawn_with_no_room_left() {
     after_a_flood(async |exchange, carrier| {
         let orders = (1..=20).flat_map(of_empty_slots).collect();

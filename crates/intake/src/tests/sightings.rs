@@ -266,7 +266,7 @@ fn one_partys_pending_sheets_do_not_put_off_the_request_for_anothers_sightings()
             let sheet = bench.sheet(1, version);
             let intake = &mut bench.nodes[0].intake;
             let index = intake.plant(&sheet, &bench.ledger);
-            intake.add_pending(index);
+            intake.add_pending(index, intake.roll_calls.next());
         }
 
         let sheet = bench.sheet(0, 1);

@@ -44,6 +44,7 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         checkpoints,
         ..(*rosters).clone()
     };
+    let no_backups = (NONE, 0u64);
     let no_inboxes = NONE;
     let no_auditors = NONE;
     let no_resumptions = (NONE, NONE, NONE, NONE);
@@ -61,7 +62,7 @@ pub fn ledger(mut old: old::ledger::Ledger) -> Image {
         dropped_mirrors,
         blamed,
         rosters,
-        (accounts, no_inboxes, no_resumptions),
+        (accounts, no_backups, no_inboxes, no_resumptions),
         (additions.later_key_seals, no_auditors),
     )))
 }

@@ -8,6 +8,7 @@
 //! | has a bid or a posting | its party's quota | what administrators have given, and what the party may borrow |
 //! | only withdraws | the room for withdrawals | sheets of the party's own, and some of the shard's spare ones |
 //! | a client has merged | its key's last resort | a few sheets, of which each can withdraw all that the party has placed |
+//! | is a parting one | nothing until the close | room for the latest few, which say all that the earlier ones did |
 //!
 //! A thief may have used up the quota. So the party's later keys have it once more, and need not fit the first once
 //! they have disowned the thief's sheets.
@@ -21,7 +22,7 @@ pub use summary::Summary;
 use crate::{
     account::KeyBytes,
     ledger::Ledger,
-    limits::{FREE_WITHDRAWALS, LAST_RESORT_SHEETS, Quota},
+    limits::{FREE_WITHDRAWALS, LAST_RESORT_SHEETS, PARTING_SHEETS, Quota},
     party_seal::PARTY_SEAL_SHEETS_MAX,
     sheet::Refusal,
 };
@@ -40,6 +41,7 @@ pub struct Room {
     /// The shard's, of which it may take half.
     spare_sheets: u64,
     last_resort_sheets: u64,
+    parting_sheets: u64,
     /// Of every kind, for each key.
     listed_sheets: u64,
 }
@@ -70,6 +72,7 @@ impl Room {
             own_withdrawal_sheets: ceiling.withdrawal_sheets(),
             spare_sheets: u64::MAX,
             last_resort_sheets: LAST_RESORT_SHEETS,
+            parting_sheets: PARTING_SHEETS,
             listed_sheets: match can_be_listed {
                 true => PARTY_SEAL_SHEETS_MAX,
                 false => u64::MAX,
@@ -104,6 +107,7 @@ impl Room {
             own_withdrawal_sheets: times(self.withdrawal_sheets()),
             spare_sheets: 0,
             last_resort_sheets: times(self.last_resort_sheets).saturating_add(1),
+            parting_sheets: times(self.parting_sheets),
             listed_sheets: u64::MAX,
         }
     }
@@ -115,10 +119,15 @@ impl Room {
         if sheet.outline.is_last_resort {
             // The last one is for a floor or a disowning, which needs no other after it.
             let kept = u64::from(!sheet.outline.can_replace());
+            let has_sheet = if sheet.outline.is_parting {
+                of_key.partings < self.parting_sheets
+            } else {
+                of_key.last_resorts + kept < self.last_resort_sheets
+                    && of_key.sheets < self.listed_sheets
+            };
             // Each is judged by itself, so no earlier one can have taken its rows.
-            let fits = of_key.last_resorts + kept < self.last_resort_sheets
-                && of_key.sheets < self.listed_sheets
-                && self.unpaid_rows(used, &Tally::default(), sheet) <= FREE_WITHDRAWALS;
+            let fits =
+                has_sheet && self.unpaid_rows(used, &Tally::default(), sheet) <= FREE_WITHDRAWALS;
             return fits.then_some(()).ok_or(no_room_to_withdraw);
         }
 
@@ -183,6 +192,7 @@ struct OfKey {
     /// Of every kind.
     sheets: u64,
     last_resorts: u64,
+    partings: u64,
 }
 
 impl Used {
@@ -201,6 +211,10 @@ impl Used {
             }
         };
         of_key.sheets += 1;
+        if sheet.outline.is_parting {
+            of_key.partings += 1;
+            return;
+        }
         if sheet.outline.is_last_resort {
             of_key.last_resorts += 1;
             return;

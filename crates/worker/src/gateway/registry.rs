@@ -97,6 +97,9 @@ fn answer(worker: &Worker, asker: &PublicKey, request: Request) -> Option<Reply>
             let page = ledger.directory(deployment, &request.lookup, onlooker);
             Reply::Directory(request.reply(page))
         }
+        Request::Backup(deployment, party) => {
+            Reply::Backup(ledger.backup_for(asker, deployment, party)?)
+        }
         Request::Revocations(key) => Reply::Revocations(ledger.revocations_of(&key)),
     })
 }

@@ -1,5 +1,6 @@
 //! Keeping and placing [standing bids](crate::model::standing).
 
+mod backup;
 mod changing;
 mod confirming;
 mod counting;
@@ -8,9 +9,14 @@ mod placing;
 use super::{Bidder, ListSource, arrivals::Arrival};
 use crate::{
     model::{
-        problem::{Doubt, Problem},
+        problem::{Doubt, Kind, Problem},
         standing::{
-            Hindrances, StandingBid, preview::Preview, terms::StandingTerms, with_standing_bid,
+            Hindrances, StandingBid,
+            backup::hashes_of,
+            preview::Preview,
+            suiting::{self, Suiting},
+            terms::StandingTerms,
+            with_standing_bid,
         },
         state::Change,
     },
@@ -18,11 +24,12 @@ use crate::{
 };
 use anyhow::Result;
 use serde::Serialize;
-use std::ops::Deref;
+use std::{ops::Deref, sync::OnceLock};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use utoipa::ToSchema;
 
 const SUPERSEDED: &str = "it has been removed or changed since this folder was copied; remove it here too, or save it again";
+const RESTORED: &str = "it was made on another device, and this one does not bid with it yet; check it, and save it again if that device is gone";
 
 /// Those of one version of the rule.
 pub struct StandingBids {
@@ -35,6 +42,9 @@ pub struct StandingBids {
     placing: Mutex<()>,
     changed: Notify,
     hindrances: parking_lot::Mutex<Hindrances>,
+    /// Why the operators have refused the last backup.
+    backup_setback: parking_lot::Mutex<Option<String>>,
+    suiting: OnceLock<Suiting>,
 }
 
 /// All of them, the oldest first. They stay so while this is held.
@@ -50,6 +60,10 @@ pub struct StandingReport {
     state: StandingState,
     /// Null unless it is `hindered`.
     hindrance: Option<String>,
+    /// Whether a new device of the account would get it as it is now.
+    backed_up: bool,
+    /// Why not, if the operators have refused.
+    backup_refusal: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -82,6 +96,8 @@ impl StandingBids {
             placing: Mutex::default(),
             changed: Notify::new(),
             hindrances: Default::default(),
+            backup_setback: Default::default(),
+            suiting: OnceLock::new(),
         }
     }
 
@@ -140,12 +156,30 @@ impl Bidder {
         let all = self.standing.lock().await.clone();
         let open = self.calendar().open;
         let hindrances = self.standing.hindrances.lock().clone();
+        let kept = self
+            .store
+            .state()
+            .market
+            .orders(self.first_round)
+            .backed_up
+            .clone();
+        let kept = kept.unwrap_or_default();
+        let hashes = hashes_of(&all);
+        let backup_setback = self.standing.backup_setback.lock().clone();
         let report = |standing: StandingBid| {
+            let backed_up = kept.get(&standing.name) == hashes.get(&standing.name);
             let mut hindrance = None;
             let state = if standing.is_expired(self.client.exchange_time()) {
                 StandingState::Expired
             } else if standing.is_superseded {
-                hindrance = Some(SUPERSEDED.into());
+                hindrance = Some(
+                    if standing.is_restored {
+                        RESTORED
+                    } else {
+                        SUPERSEDED
+                    }
+                    .into(),
+                );
                 StandingState::Hindered
             } else if standing.wins_left() == 0 {
                 StandingState::Full
@@ -161,6 +195,8 @@ impl Bidder {
                 standing,
                 state,
                 hindrance,
+                backed_up,
+                backup_refusal: backup_setback.clone().filter(|_| !backed_up),
             }
         };
         all.into_iter().map(report).collect()
@@ -189,9 +225,19 @@ impl Bidder {
         let has_its_price = |it: &StandingBid| {
             it.name == standing.name && it.terms.bids_the_same_as(&standing.terms)
         };
-        if !may_match_none && !self.standing.lock().await.iter().any(has_its_price) {
+        let rule = self.client.engine().program();
+        let must_say = standing.terms.only_suited.is_none()
+            && suiting::is_claimed(rule, &standing.terms.input);
+        if (must_say || !may_match_none) && !self.standing.lock().await.iter().any(has_its_price) {
             let preview = self.preview(standing.terms.clone()).await?;
-            if preview.matches == 0 {
+            if must_say && preview.unsuited > 0 {
+                let reason = format!(
+                    "it was not kept, because its bid does not suit {} of the {} open auctions within its limits, and those would use up its cap; give `only_suited`: true passes them over, and lets operators tell from where it bids what it suits",
+                    preview.unsuited, preview.matches
+                );
+                return Err(Problem::new(Kind::Conflict, reason));
+            }
+            if preview.matches == 0 && !may_match_none {
                 let reason = format!(
                     "{} No open auction matches, so it was not kept",
                     preview.summary
@@ -247,6 +293,14 @@ impl Bidder {
     async fn preview(&self, terms: StandingTerms) -> Result<Preview, Problem> {
         let round = self.calendar().open.round;
         let auctions = self.auctions(round, ListSource::Operators).await?;
-        Ok(Preview::of(terms, self.interface(), round, auctions))
+        let engine = self.client.engine().clone();
+        let suiting = self.suiting();
+        let previewing = move || Preview::of(terms, engine.interface(), &suiting, round, auctions);
+        Ok(self.host.compute(previewing).await)
+    }
+
+    fn suiting(&self) -> Suiting {
+        let new = || Suiting::new(self.client.engine().program(), self.client.party());
+        self.standing.suiting.get_or_init(new).clone()
     }
 }

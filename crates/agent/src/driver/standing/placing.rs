@@ -256,10 +256,11 @@ impl Bidder {
             .all(|it| group_parameters.contains(it));
         let engine = self.client.engine().clone();
         let party = self.client.party();
+        let suiting = self.suiting();
         let making = move || {
             market::mix(&mut auctions, party, window.round, listed_at_opening);
             let program = &engine.program().program;
-            Market::new(program, window, live, auctions, has_whole_groups)
+            Market::new(program, suiting, window, live, auctions, has_whole_groups)
         };
         Ok(Arc::new(self.host.compute(making).await))
     }

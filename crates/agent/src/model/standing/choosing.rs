@@ -155,7 +155,13 @@ impl Market {
     /// What the standing bids would bid there if they had room.
     pub fn value_for(&self, lot: &Lot, input: &String) -> Option<Value> {
         let terms = &self.bidder_for(lot, input)?.terms;
-        terms.value_for(&self.interface, &lot.auction.parameters)
+        let value = terms.value_for(&self.interface, &lot.auction.parameters)?;
+        let is_passed_over = terms.passes_over_unsuited() && self.is_unsuited(lot, input, &value);
+        (!is_passed_over).then_some(value)
+    }
+
+    fn is_unsuited(&self, Lot { auction, .. }: &Lot, input: &str, value: &Value) -> bool {
+        (self.suiting).denies(input, value, auction.auction, &auction.parameters)
     }
 
     /// The order that gives a bid this value or withdraws it, unless that has been sent.
@@ -179,6 +185,8 @@ impl Market {
 
 const NO_GROUP_FITS: &str = "a bid for a group can win any of its auctions, and no open group is wholly followed, within its limits and within its cap";
 
+const UNSUITED: &str = "some of its cap is taken by bids that do not suit their auctions; save it again, and say whether it is to bid only where it suits";
+
 impl Market {
     /// Once all has been placed that can be.
     pub fn hindrances(
@@ -199,6 +207,21 @@ impl Market {
                 let input = &self.interface.inputs[usize::from(order.input)].name;
                 let lot = self.lot(order.auction);
                 hinder(lot.and_then(|lot| self.bidder_for(lot, input)), &reason);
+            }
+        }
+        for bid in held
+            .iter()
+            .filter(|it| self.can_amend(it) && it.may_count())
+        {
+            if let Some(lot) = self.lot(bid.auction)
+                && let Some(value) = self.value_for(lot, &bid.input)
+                && self.is_unsuited(lot, &bid.input, &value)
+            {
+                let bidder = self.bidder_for(lot, &bid.input);
+                hinder(
+                    bidder.filter(|it| it.terms.only_suited.is_none()),
+                    &UNSUITED,
+                );
             }
         }
         for input in self.interface.inputs.iter().filter(|it| it.of_group) {

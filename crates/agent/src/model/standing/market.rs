@@ -4,6 +4,7 @@
 use super::{
     StandingBid,
     provenance::outputs_naming_senders,
+    suiting::Suiting,
     terms::{searched_words, words},
 };
 use crate::model::program::Auction;
@@ -32,6 +33,7 @@ pub struct Market {
     pub has_whole_groups: bool,
     /// The inputs of a group that can make their sender a winner with no other bid.
     winning_inputs: BTreeSet<String>,
+    pub suiting: Suiting,
 }
 
 pub struct Lot {
@@ -81,6 +83,7 @@ impl Market {
     /// It takes the auctions in the order given.
     pub fn new(
         program: &Program,
+        suiting: Suiting,
         window: Window,
         standing: Vec<StandingBid>,
         auctions: Vec<Auction>,
@@ -107,6 +110,7 @@ impl Market {
             places,
             groups,
             has_whole_groups,
+            suiting,
         }
     }
 

@@ -14,6 +14,7 @@
 //! Only the party's own sheets record what was placed. Those are durable before they are sent, and come
 //! back from the operators after a lost disk.
 
+pub mod backup;
 pub mod changing;
 pub mod choosing;
 pub mod confirming;
@@ -22,6 +23,7 @@ pub mod market;
 pub mod preview;
 mod provenance;
 pub mod quota;
+pub mod suiting;
 pub mod terms;
 #[cfg(test)]
 mod tests;
@@ -54,6 +56,9 @@ pub struct StandingBid {
     /// Set if another folder has removed or narrowed it. It bids no more until it is put again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_superseded: bool,
+    /// Set beside that if it has come from the party's backup.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restored: bool,
     /// The last round in which bids were chosen before it had expired. It answers for that round's offers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_live_round: Option<u64>,
@@ -74,6 +79,7 @@ impl StandingBid {
             last_unmarked_round: None,
             edition: Some(edition),
             is_superseded: false,
+            is_restored: false,
             last_live_round: None,
         }
     }
@@ -138,6 +144,7 @@ pub fn with_standing_bid(
     earlier.terms = standing.terms.clone();
     if std::mem::take(&mut earlier.is_superseded) {
         earlier.edition = standing.edition;
+        earlier.is_restored = false;
     }
     let changed = earlier.clone();
     Ok((next, changed))

@@ -1,7 +1,10 @@
 //! What a standing bid would bid, shown before it is kept. It will bid when nobody is looking, so its
 //! price is spelled out even if no auction matches yet.
 
-use super::terms::{StandingTerms, bare, words};
+use super::{
+    suiting::Suiting,
+    terms::{StandingTerms, bare, words},
+};
 use crate::model::program::Auction;
 use bulkhead_language::{
     interface::{Interface, Shape},
@@ -24,6 +27,8 @@ pub struct Preview {
     round: u64,
     /// How many of that round's auctions are within its limits.
     pub matches: usize,
+    /// How many of those the rule says that its value does not suit.
+    pub unsuited: usize,
     /// A few of those, or a few others if there are none.
     examples: Vec<Example>,
 }
@@ -42,6 +47,7 @@ impl Preview {
     pub fn of(
         terms: StandingTerms,
         interface: &Interface,
+        suiting: &Suiting,
         round: u64,
         auctions: Vec<Auction>,
     ) -> Self {
@@ -63,6 +69,17 @@ impl Preview {
         let (within, outside): (Vec<_>, _) =
             open.partition(|it| terms.covers(interface, &it.parameters));
         let matches = within.len();
+        let (unsuited, suited): (Vec<_>, _) = within.into_iter().partition(|it| {
+            let value = terms.value_for(interface, &it.parameters);
+            value.is_some_and(|value| {
+                suiting.denies(&terms.input, &value, it.auction, &it.parameters)
+            })
+        });
+        let unsuited_count = unsuited.len();
+        let mut within = suited;
+        if !terms.passes_over_unsuited() {
+            within.extend(unsuited);
+        }
         let example = |auction: Auction| {
             Some(Example {
                 auction: auction.auction,
@@ -82,6 +99,7 @@ impl Preview {
             terms,
             round,
             matches,
+            unsuited: unsuited_count,
             examples,
         }
     }
@@ -99,6 +117,9 @@ fn summary(terms: &StandingTerms, interface: &Interface) -> String {
     }
     for word in words(&terms.search) {
         conditions.push(format!("a word begins with \"{word}\""));
+    }
+    if terms.passes_over_unsuited() {
+        conditions.push("its bid suits the auction".into());
     }
     let place = if conditions.is_empty() {
         "In every auction".into()

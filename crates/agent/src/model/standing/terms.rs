@@ -39,6 +39,10 @@ pub struct StandingTerms {
     /// party. With no such output, the party's awards are its wins.
     #[serde(default)]
     pub won_by: Option<String>,
+    /// Whether it passes over the auctions that the rule says its value does not suit. Operators can then tell from where
+    /// it bids what the value suits. It must be given if such an auction is open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only_suited: Option<bool>,
 }
 
 /// What one parameter may be. Every part that is given must hold.
@@ -141,7 +145,13 @@ impl StandingTerms {
     }
 
     pub fn bids_the_same_as(&self, other: &Self) -> bool {
-        self.counts_the_same_as(other) && self.value == other.value && self.times == other.times
+        self.counts_the_same_as(other)
+            && (&self.value, &self.times) == (&other.value, &other.times)
+            && self.passes_over_unsuited() == other.passes_over_unsuited()
+    }
+
+    pub fn passes_over_unsuited(&self) -> bool {
+        self.only_suited == Some(true)
     }
 
     pub fn covers(&self, interface: &Interface, parameters: &Value) -> bool {

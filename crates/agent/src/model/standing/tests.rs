@@ -4,21 +4,20 @@ use crate::model::{
     program::Auction,
 };
 use bulkhead_client::Order;
-use bulkhead_language::{interface::Interface, ir::Program};
+use bulkhead_compiler::Compiled;
+use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Party, Window};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-static FREIGHT_RULE: LazyLock<Program> =
+static FREIGHT_RULE: LazyLock<Compiled> =
     LazyLock::new(|| compiled(include_str!("../../../../../examples/freight.bh")));
-static FREIGHT: LazyLock<Interface> = LazyLock::new(|| FREIGHT_RULE.interface.clone());
+static FREIGHT: LazyLock<Interface> = LazyLock::new(|| FREIGHT_RULE.interface().clone());
 const ROUND: u64 = 5;
 
-fn compiled(source: &str) -> Program {
-    bulkhead_compiler::compile(source, Default::default())
-        .unwrap()
-        .program
+fn compiled(source: &str) -> Compiled {
+    bulkhead_compiler::compile(source, Default::default()).unwrap()
 }
 
 fn terms(changes: Value) -> Result<StandingTerms, String> {
@@ -79,7 +78,7 @@ fn market_of(auctions: Vec<Auction>, all: &[StandingBid]) -> Market {
 }
 
 /// In a window that closes a second into 1970.
-fn market_under(rule: &Program, auctions: Vec<Auction>, all: &[StandingBid]) -> Market {
+fn market_under(rule: &Compiled, auctions: Vec<Auction>, all: &[StandingBid]) -> Market {
     let window = Window {
         deployment: 0,
         round: ROUND,
@@ -88,7 +87,18 @@ fn market_under(rule: &Program, auctions: Vec<Auction>, all: &[StandingBid]) -> 
     let close = Time {
         unix_micros: 1_000_000,
     };
-    Market::new(rule, window, live_at(close, all), auctions, true)
+    Market::new(
+        &rule.program,
+        suiting_of(rule),
+        window,
+        live_at(close, all),
+        auctions,
+        true,
+    )
+}
+
+fn suiting_of(rule: &Compiled) -> suiting::Suiting {
+    suiting::Suiting::new(rule, Party { number: 0, role: 0 })
 }
 
 fn orders_among(auctions: Vec<Auction>, all: &[StandingBid], held: &[Bid]) -> Vec<Order> {
@@ -129,7 +139,13 @@ fn an_auction_that_is_listed_but_not_followed_gets_only_the_groups_input() {
     assert_eq!(places(offers.clone()), [1]);
     let fleet = standing(json!({"input": "fleet", "value": {"trucks": 1}}));
     assert_eq!(places(fleet), [0]);
-    let preview = preview::Preview::of(offers.terms, &FREIGHT, ROUND, auctions);
+    let preview = preview::Preview::of(
+        offers.terms,
+        &FREIGHT,
+        &suiting_of(&FREIGHT_RULE),
+        ROUND,
+        auctions,
+    );
     assert_eq!(preview.matches, 1);
 }
 
@@ -266,7 +282,14 @@ fn a_contested_bid_or_withdrawal_is_held_and_may_be_won() {
 #[test]
 fn a_preview_tells_a_rate_from_a_price() {
     let summary = |changes| {
-        preview::Preview::of(terms(changes).unwrap(), &FREIGHT, ROUND, Vec::new()).summary
+        preview::Preview::of(
+            terms(changes).unwrap(),
+            &FREIGHT,
+            &suiting_of(&FREIGHT_RULE),
+            ROUND,
+            Vec::new(),
+        )
+        .summary
     };
     let flat = summary(json!({}));
     assert!(
@@ -433,4 +456,75 @@ fn trucks_and_rebates_put_no_auction_at_stake() {
             "{input}"
         );
     }
+}
+
+/// The van suits loads 4, 7 and 9 only.
+fn loads_of_all_kinds() -> Vec<Auction> {
+    let mut loads = ten_loads();
+    for Auction {
+        auction,
+        parameters,
+        ..
+    } in &mut loads
+    {
+        parameters["destination"] = "Gary, IN".into();
+        parameters["equipment"] = if [0, 1, 8].contains(auction) {
+            "Flatbed"
+        } else {
+            "Van"
+        }
+        .into();
+        parameters["weight"] = if [2, 5].contains(auction) {
+            45_001
+        } else {
+            45_000
+        }
+        .into();
+        if [3, 6].contains(auction) {
+            parameters["pickup"] = "2026-12-31".into();
+        }
+    }
+    loads
+}
+
+/// Finding 2153.
+#[test]
+fn no_cap_is_spent_on_loads_that_the_offer_does_not_suit() {
+    let chosen = |only_suited: Value| {
+        let all = [standing(json!({"wins_max": 2, "only_suited": only_suited}))];
+        let orders = orders_among(loads_of_all_kinds(), &all, &[]);
+        Vec::from_iter(orders.iter().map(|it| it.auction))
+    };
+    assert_eq!(chosen(true.into()), [4, 7]);
+    // Where it bids shows nothing of its sealed value, unless its owner has said so.
+    assert_eq!(chosen(false.into()), [0, 1]);
+    assert_eq!(chosen(Value::Null), [0, 1]);
+
+    let suiting = suiting_of(&FREIGHT_RULE);
+    let terms = terms(json!({})).unwrap();
+    let preview = preview::Preview::of(terms, &FREIGHT, &suiting, ROUND, loads_of_all_kinds());
+    assert_eq!((preview.matches, preview.unsuited), (10, 7));
+}
+
+#[test]
+fn a_device_changes_only_its_own_part_of_the_backup() {
+    use backup::{Contents, hashes_of};
+    let named = |name: &str, wins_max: u32| StandingBid {
+        name: name.into(),
+        ..standing(json!({"wins_max": wins_max}))
+    };
+    let caps = |contents: &Contents| {
+        let restored = contents.restored_beside(&[], &FREIGHT);
+        assert!(live_at(Time { unix_micros: 0 }, &restored).is_empty());
+        Vec::from_iter(restored.iter().map(|it| it.terms.wins_max))
+    };
+    let office = [named("kept", 1), named("removed", 2), named("changed", 3)];
+    let contents = Contents::default().updated(&office, &Default::default());
+    let contents = contents.updated(&[named("phone's", 4)], &Default::default());
+    assert_eq!(caps(&contents), [1, 2, 3, 4]);
+    let later = [named("kept", 1), named("changed", 5)];
+    let contents = contents.updated(&later, &hashes_of(&office));
+    assert_eq!(caps(&contents), [1, 5, 4]);
+    // An old copy of the office's folder has changed nothing.
+    assert!(contents.updated(&office, &hashes_of(&office)) == contents);
 }

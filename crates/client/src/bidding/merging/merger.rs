@@ -45,6 +45,8 @@ pub(in crate::bidding) struct Merger {
     /// Whether it has had to leave out a withdrawal of a live bid.
     pub(super) is_full: bool,
     pub(super) urgency: Urgency,
+    /// Set if it is to be taken only at the close. It then stands in for no sheet.
+    pub is_parting: bool,
     epoch: SeedEpoch,
     subjects: BTreeSet<Subject>,
     series: Series,
@@ -86,6 +88,7 @@ impl Merger {
             is_outranked: false,
             is_full: false,
             urgency,
+            is_parting: false,
             epoch: first.sheet.header.seed_epoch(),
             subjects: BTreeSet::new(),
             series: Series::default(),
@@ -150,6 +153,23 @@ impl Merger {
         self
     }
 
+    /// Its floor is among them.
+    pub(super) fn withdrawn(&self) -> impl Iterator<Item = Subject> {
+        let floor = (self.series.floor > 0).then_some(Subject::Floor);
+        self.subjects.iter().copied().chain(floor)
+    }
+
+    pub(super) fn as_parting(&self) -> Self {
+        Self {
+            followed: Vec::new(),
+            is_outranked: false,
+            is_parting: true,
+            subjects: self.subjects.clone(),
+            series: self.series.clone(),
+            ..*self
+        }
+    }
+
     pub fn needs_range(&self) -> bool {
         !self.subjects.is_empty() || self.is_outranked
     }
@@ -166,6 +186,7 @@ impl Merger {
         let mut header = signer.header(self.window, self.epoch);
         header.set_series(Series {
             is_last_resort: true,
+            parting: self.is_parting.then_some(range.mark),
             disowns: self.series.disowns || header.series().disowns,
             ..self.series.clone()
         });

@@ -8,10 +8,14 @@
 //! | `rows` | whether a row still has something to withdraw |
 //! | `merger` | which rows share the next sheet |
 //! | `pace` | when that goes |
+//! | `parting` | what goes meanwhile, in case the window closes |
+//! | `verdicts` | whether a request that never got a sheet has had its effect |
 
 mod merger;
 mod pace;
+mod parting;
 mod rows;
+mod verdicts;
 
 use super::{
     calls::{Call, Patience},
@@ -28,8 +32,10 @@ use bulkhead_protocol::{bidder::Calendar, limits::FREE_WITHDRAWALS, sheet::Sheet
 pub(super) use merger::Merger;
 use merger::{ROWS_MAX, Request};
 use pace::{Moment, Urgency};
+use parting::Parting;
 use rows::{Judge, Remainder};
 use std::{collections::BTreeMap, mem, sync::Arc};
+pub(super) use verdicts::Verdicts;
 
 /// A sheet that needs no merging, and one that has done what it asks.
 type Done = (Arc<SheetWithValues>, SheetId);
@@ -61,6 +67,7 @@ struct Backlog {
     /// Whether one has come since we last began to read the party's sheets.
     is_unread: bool,
     last: Option<Merged>,
+    parting: Parting,
     /// Set once operators have found a merged sheet too long. We cannot know how many loads the party has.
     rows_max: Option<usize>,
 }
@@ -100,6 +107,7 @@ pub(super) fn is_mergeable(sheet: &SheetWithValues, context: &Context) -> bool {
     let is_only_a_plan = header.series().plan.is_some() && !header.has_rows();
     header.only_withdraws()
         && !is_only_a_plan
+        && header.series().parting.is_none()
         && sheet.origin != Origin::TakenBack
         && context.me.has_signed(header)
         && !is_played
@@ -109,7 +117,10 @@ impl Merging {
     /// The sheet must be [mergeable](is_mergeable).
     pub fn add(&mut self, sheet: Arc<SheetWithValues>, due: Instant) {
         let backlog = self.windows.entry(sheet.window()).or_default();
-        backlog.is_unread |= !backlog.waiting.contains_key(&sheet.id);
+        if !backlog.waiting.contains_key(&sheet.id) {
+            backlog.is_unread = true;
+            backlog.parting.note_request(&sheet);
+        }
         let (_, earliest) = backlog.waiting.entry(sheet.id).or_insert((sheet, due));
         *earliest = due.min(*earliest);
         self.has_news = true;
@@ -137,7 +148,13 @@ impl Merging {
 
         let mut unread = None;
         for (&window, backlog) in &mut self.windows {
-            let (merger, due) = backlog.next(window, facts, &mut self.done, context);
+            let (mut merger, mut due) = backlog.next(window, facts, &mut self.done, context);
+            if due > context.now
+                && let Some(waiting) = &merger
+                && let Some((parting, at)) = backlog.parting.next(waiting)
+            {
+                (merger, due) = (Some(parting), at.min(due));
+            }
             if due > context.now {
                 self.next_look = Some(self.next_look.map_or(due, |it| it.min(due)));
                 if backlog.is_unread && merger.is_some_and(|it| it.urgency == Urgency::Precaution) {
@@ -176,6 +193,10 @@ impl Merging {
         context: &Context,
     ) {
         let backlog = self.windows.entry(merger.window).or_default();
+        self.has_news = true;
+        if merger.is_parting {
+            return backlog.parting.note_signed(merger, context.now);
+        }
         backlog.last = Some(Merged {
             id: merged,
             moment: moment(merger.window, calendar, context),
@@ -184,7 +205,6 @@ impl Merging {
         for id in &merger.followed {
             backlog.waiting.remove(id);
         }
-        self.has_news = true;
     }
 
     pub fn take_done(&mut self) -> Vec<Done> {

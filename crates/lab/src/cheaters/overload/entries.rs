@@ -90,6 +90,7 @@ fn vary(entry: &mut Entry, serial: u64) {
         Entry::Inbox(new) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Accepted(batch)) => Some(&mut batch.signature),
         Entry::Account(AccountEntry::NewCode(new)) => Some(&mut new.signature),
+        Entry::Account(AccountEntry::Backup(new)) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Declared(declaration)) => declaration.signatures.last_mut(),
         Entry::Rotation(signed) => Some(&mut signed.by_new_key),
         Entry::KeyChange(change) => change.signatures.last_mut().map(|(_, it)| it),

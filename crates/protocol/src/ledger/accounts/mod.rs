@@ -1,11 +1,13 @@
 //! The ledger's rules for an [`AccountEntry`]: AC1 and AC2 of `docs/protocol/governance.md`.
 
+mod backups;
 mod numbers;
 mod reading;
 mod store;
 #[cfg(test)]
 mod tests;
 
+pub(super) use backups::Backups;
 pub(super) use store::Accounts;
 
 use super::{
@@ -40,6 +42,7 @@ impl Ledger {
         match entry {
             AccountEntry::Declared(declaration) => self.allows_own_change(declaration),
             AccountEntry::NewCode(new) => self.allows_own_change(&new.declaration),
+            AccountEntry::Backup(new) => self.allows_backup(new),
             AccountEntry::Accepted(acceptance) => {
                 self.admissions_by(acceptance)?;
                 let is_short = codec::encode(entry).len() <= ENTRY_BYTES_MAX;
@@ -269,6 +272,9 @@ impl Ledger {
     }
 
     pub(super) fn add_account_entry(&mut self, entry: &AccountEntry) {
+        if let AccountEntry::Backup(new) = entry {
+            return self.add_backup(new);
+        }
         let mut accepted_in = None;
         if let AccountEntry::Accepted(acceptance) = entry
             && let Ok((bidders, registrar)) = self.admissions_by(acceptance)

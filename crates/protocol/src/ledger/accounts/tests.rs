@@ -1,5 +1,5 @@
+mod backups;
 mod later_keys;
-
 mod new_codes;
 mod numbers;
 
