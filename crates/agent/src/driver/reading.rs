@@ -18,20 +18,20 @@ use crate::{
         results::Results,
         state::Change,
     },
-    store::Shelf,
+    store::{Shelf, Store},
 };
 use anyhow::Result;
 use bulkhead_client::{Error, Focus};
 use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{ledger::BACKLOG_ROUNDS, results::Head, timing};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, channel::mpsc, future::try_join, stream};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 /// An agent that is further behind than so many rounds goes on at the open one.
 const LAG_ROUNDS_MAX: u64 = 2 * BACKLOG_ROUNDS;
 /// How many past rounds are asked for at once.
-const ROUNDS_AT_ONCE: usize = 16;
+pub(super) const ROUNDS_AT_ONCE: usize = 16;
 /// Results that have nothing for the party are not kept on disk. So many stay in memory.
 const EMPTY_WINDOWS_MAX: usize = 64;
 
@@ -66,6 +66,29 @@ pub(super) fn resume_at(unread: Window, open: Window) -> Window {
         return Window { stage: 0, ..open };
     }
     unread
+}
+
+/// Runs several readings at once, and notes those that are done in one write. Says whether none has failed.
+async fn read_into(
+    store: &Store,
+    readings: impl Iterator<Item = impl Future<Output = Option<Reading>>>,
+) -> Result<bool> {
+    let readings = stream::iter(readings).buffer_unordered(ROUNDS_AT_ONCE);
+    // A reading that is not polled may be first in line for the store. So they go on while a batch is written.
+    let (done, finished) = mpsc::unbounded();
+    let reading = async { anyhow::Ok(readings.map(Ok).forward(done).await?) };
+    let noting = async {
+        let mut batches = finished.ready_chunks(ROUNDS_AT_ONCE);
+        let mut has_read_all = true;
+        while let Some(batch) = batches.next().await {
+            has_read_all &= batch.iter().all(Option::is_some);
+            let mut sum = Reading::default();
+            batch.into_iter().flatten().for_each(|it| sum.extend(it));
+            store.make(Change::Read(sum)).await?;
+        }
+        Ok(has_read_all)
+    };
+    Ok(try_join(reading, noting).await?.1)
 }
 
 impl Bidder {
@@ -161,18 +184,7 @@ impl Bidder {
                 |error: &_| tracing::warn!("round {round} cannot be read for now: {error:#}");
             outcome.inspect_err(warn).ok()
         };
-        let readings = stream::iter(rounds).map(read);
-        let mut batches = readings
-            .buffer_unordered(ROUNDS_AT_ONCE)
-            .ready_chunks(ROUNDS_AT_ONCE);
-        let mut has_read_all = true;
-        while let Some(batch) = batches.next().await {
-            has_read_all &= batch.iter().all(Option::is_some);
-            let mut sum = Reading::default();
-            batch.into_iter().flatten().for_each(|it| sum.extend(it));
-            self.store.make(Change::Read(sum)).await?;
-        }
-        Ok(has_read_all)
+        read_into(&self.store, rounds.map(read)).await
     }
 
     /// Makes the page of a stage again.
@@ -409,5 +421,34 @@ impl Bidder {
         let history = &self.store.state().market.history;
         let missing = history.missing(Feed::Awards, 0..computed.max(awaited.round));
         Some(missing.last().map_or(0, |it| it.end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::SecretKey;
+    use bulkhead_simulator::Simulation;
+
+    /// Bug 2607. Each round's reading changes the store, as those from before the migration do.
+    #[test]
+    fn readings_that_wait_for_the_store_do_not_hold_up_the_note_of_those_that_are_done() {
+        Simulation::new(1).run(|world| async move {
+            let host = world.machine("bidder").boot();
+            let key = SecretKey::from_seed(&[1; 32]);
+            let store = Store::open(&host, key.public()).await.unwrap();
+            let read = async |round: u64| {
+                let posted = Change::PostedEarlier(vec![round.into()]);
+                store.make(posted).await.unwrap();
+                Some(Reading {
+                    with_all_events: vec![ids_through(round, 0, 1)],
+                    ..Reading::default()
+                })
+            };
+            let reading = read_into(&store, (0..40).map(read));
+            let outcome = host.timeout(TIMEOUT, reading).await;
+            assert!(outcome.expect("the store is wedged").unwrap());
+            assert_eq!(store.state().market.history.missing(Feed::Events, 0..40), []);
+        });
     }
 }

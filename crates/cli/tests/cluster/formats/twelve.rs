@@ -308,10 +308,6 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
             &format!("PUT /v1/loads/{reference}"),
             r#"{"parameters": {"miles": 1}}"#,
         );
-        // Bug 2607: it may never finish reading. It then sends nothing.
-        if status == 503 && answer.to_string().contains("from before the upgrade") {
-            break;
-        }
         assert!(
             status == 409 && answer.to_string().contains(reason),
             "{answer}"
