@@ -17,7 +17,9 @@ The page then made a shipper type its reserve again for every change. Several br
 `driver/terms.rs` takes the row's values, and applies the amendments of each round since. What is settled stays in memory, so a lasting load has each round read once in a process.
 It is behind `inputs=true`, since a list of 1,000 loads from as many rounds would read as many journals. Its cost was not measured.
 
-Terms that another folder has sealed are null. What is left: a folder that was off for the round in which another amended the terms shows the earlier ones.
+Terms that another folder has sealed are null. At first a folder that was off for the round in which another amended them showed the earlier ones.
+It now takes back the party's sheets of each round since its own values, 16 rounds at a time, and gives null if it cannot. A folder that has sealed nothing of a load asks for nothing.
+Rounds without a sheet are remembered only in memory, since a page for each would make an open board's folder grow with every round.
 
 ## What else reading the port and running it found
 
@@ -43,4 +45,3 @@ None of these has a test yet.
 - A bid that cannot win gets a warning and no question, and a standing bid still spends its cap on such loads (finding 2153). The cure needs the rule to state what makes a bid eligible.
 - Another device's yes and no to an offer look alike (2154).
 - Standing bids do not come back after a recovery (2155).
-- A device that was off while another amended a load's terms shows the earlier ones.

@@ -1,15 +1,21 @@
 //! The inputs that a poster has sealed with its loads. No operator can tell them, so they come from this folder's sheets.
+//!
+//! Another folder may have amended them in any round. So they are given only once this one has all the party's sheets
+//! of each round that is over.
 
-use super::{AgentContext, Bidder};
-use crate::model::{
+use super::{AgentContext, Bidder, TIMEOUT, reading::ROUNDS_AT_ONCE};
+use crate::{model::{
     bids::{BidStatus, canonical, judge},
     loads::{Load, LoadState, Signed},
+    page::Page,
     problem::Problem,
-};
+}, store::Shelf};
 use anyhow::Result;
 use bulkhead_protocol::{load::Reference, timing};
+use futures::{StreamExt, stream};
+use rangemap::RangeSet;
 use serde_json::{Map, Value};
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 /// So many loads' terms stay in memory.
 const REMEMBERED_MAX: usize = 10_000;
@@ -19,7 +25,11 @@ pub type Terms = Map<String, Value>;
 
 /// What is known for good, so that a load that lasts has each of its rounds read once.
 #[derive(Default)]
-pub struct KnownTerms(BTreeMap<(Reference, Signed), Reading>);
+pub struct KnownTerms {
+    by_load: BTreeMap<(Reference, Signed), Reading>,
+    /// The rounds of which the folder is known to have every bid of the party.
+    whole_rounds: RangeSet<u64>,
+}
 
 /// A load's terms as they stood before a round.
 #[derive(Clone)]
@@ -43,6 +53,10 @@ struct Reader<'a> {
     bidder: &'a Bidder,
     rows: BTreeMap<u64, BTreeMap<(Reference, u64), Terms>>,
     amendments: BTreeMap<u64, Vec<Amendment>>,
+    /// As they were before any amendment was read.
+    whole_rounds: RangeSet<u64>,
+    /// The rounds that are not whole, and have left some terms unknown.
+    doubted: BTreeSet<u64>,
 }
 
 impl AgentContext {
@@ -54,11 +68,50 @@ impl AgentContext {
 
 impl Bidder {
     pub(super) async fn terms_of(&self, loads: &[Load]) -> Result<Vec<Terms>> {
+        let (terms, doubted) = self.terms_in_folder(loads).await?;
+        if doubted.is_empty() {
+            return Ok(terms);
+        }
+        let rounds = stream::iter(doubted);
+        let taking = rounds.for_each_concurrent(ROUNDS_AT_ONCE, async |round| {
+            if self.take_back_round(round).await.unwrap_or(false) {
+                let whole = &mut self.known_terms.lock().whole_rounds;
+                whole.insert(round..round + 1);
+            }
+        });
+        self.host.timeout(TIMEOUT, taking).await;
+        Ok(self.terms_in_folder(loads).await?.0)
+    }
+
+    /// Says whether the folder now has every bid of the party in a round that is over. One without any gets no page.
+    async fn take_back_round(&self, round: u64) -> Result<bool> {
+        let is_archived = async || {
+            let bids = self.kept::<Value>(Shelf::Bids, Page::listing(round));
+            bids.await.is_some()
+        };
+        if is_archived().await {
+            return Ok(true);
+        }
+        if !self.client.is_in_touch() {
+            return Ok(false);
+        }
+        self.client.catch_up(round).await?;
+        if self.client.sheets(round).await?.is_empty() {
+            return Ok(true);
+        }
+        self.archive_bids(round).await?;
+        Ok(is_archived().await)
+    }
+
+    /// With the rounds whose sheets could make more of them known.
+    async fn terms_in_folder(&self, loads: &[Load]) -> Result<(Vec<Terms>, BTreeSet<u64>)> {
         let unlisted = self.last_unlisted_offers().await?;
         let mut reader = Reader {
             bidder: self,
             rows: BTreeMap::new(),
             amendments: BTreeMap::new(),
+            whole_rounds: self.known_terms.lock().whole_rounds.clone(),
+            doubted: BTreeSet::new(),
         };
         let mut all = Vec::new();
         for load in loads {
@@ -73,7 +126,7 @@ impl Bidder {
             };
             all.push(terms);
         }
-        Ok(all)
+        Ok((all, reader.doubted))
     }
 
     fn terms_of_draft(&self, load: &Load) -> Terms {
@@ -89,7 +142,7 @@ impl Bidder {
         reader: &mut Reader<'_>,
     ) -> Result<Terms> {
         let key = (load.reference.clone(), signed);
-        let known = self.known_terms.lock().0.get(&key).cloned();
+        let known = self.known_terms.lock().by_load.get(&key).cloned();
         let mut settled = match known {
             Some(known) => known,
             None => Reading {
@@ -99,9 +152,12 @@ impl Bidder {
         };
         let mut terms = settled.terms.clone();
         if let Some(run) = load.run {
-            let first_open_round = reader.bidder.awaited.borrow().round;
+            let listed = self.store.state().market.loads.listed;
+            let first_open_round = listed.max(self.awaited.borrow().round);
+            let mut has_had_value = false;
             for round in settled.next_round..=run.round {
                 let mut is_settled = round == settled.next_round && round < first_open_round;
+                let is_whole = reader.whole_rounds.contains(&round);
                 for amendment in reader.amendments_in(round).await? {
                     let is_ours = match &amendment.reference {
                         Some(reference) => Some(reference == load.reference.as_str()),
@@ -119,13 +175,19 @@ impl Bidder {
                         }
                     }
                 }
+                has_had_value |= !terms.values().all(Value::is_null);
+                if has_had_value && round < first_open_round && !is_whole {
+                    reader.doubted.insert(round);
+                    terms = reader.bidder.under(round).await?.unknown_terms();
+                    is_settled = false;
+                }
                 if is_settled {
                     settled.terms = terms.clone();
                     settled.next_round = round + 1;
                 }
             }
         }
-        let known = &mut self.known_terms.lock().0;
+        let known = &mut self.known_terms.lock().by_load;
         if known.len() >= REMEMBERED_MAX {
             known.pop_first();
         }

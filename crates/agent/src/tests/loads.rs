@@ -285,6 +285,30 @@ fn two_devices_have_one_load_under_a_reference_with_the_last_terms_and_the_same_
     });
 }
 
+#[test]
+fn a_device_that_was_off_while_another_changed_the_terms_does_not_show_the_earlier_ones() {
+    in_market(1, Setup::default(), async |mut market| {
+        let office = market.folder(SHIPPER, "office").await;
+        for path in ["loads/PO-1?last_round=9", "loads/PO-2?last_round=9"] {
+            office.must("PUT", path, body(100, 900)).await;
+        }
+        office.machine.crash();
+        market.close(2).await;
+        let phone = market.folder(SHIPPER, "phone").await;
+        let terms = body(0, 400)["inputs"].clone();
+        phone.must("PUT", "loads/PO-1/terms", terms).await;
+        market.close(3).await;
+
+        let office = market.folder(SHIPPER, "office").await;
+        let terms = async |reference: &str| {
+            let load = office.get(&format!("loads/{reference}?inputs=true")).await;
+            load["inputs"]["terms"].clone()
+        };
+        assert_eq!(terms("PO-1").await, Value::Null);
+        assert_eq!(terms("PO-2").await["reserve"], 900);
+    });
+}
+
 /// Lowers a load's reserve so long after the close that opens its round, whose listing the shipper hears so much
 /// later. Gives the answer's status, and whether a bid above the new reserve has won.
 fn lower_reserve(after_micros: i64, deaf_for: Duration) -> (u16, bool) {
