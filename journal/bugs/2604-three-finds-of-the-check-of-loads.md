@@ -7,6 +7,8 @@ One that kept its winner private and output its shipper to all, as `--won-by` al
 Keeping the guess for parties of a role that bids would not do: the type `party` has no role, and a lone bidder's win leaves a public runner-up empty, so that the load would be awarded twice. The guess is gone.
 The agent refuses the two requests that relied on it, and names the step. Tests: `no_other_public_party_is_taken_for_the_winner`, and `a_public_party_that_may_not_be_the_winner_neither_ends_loads_nor_counts_wins`.
 
-**`withdraw-all` after a new version.** A device that has not accepted the rule's new version refuses it, although a withdrawal releases nothing. Another device's bids then stand. `accept` cures it.
+**`withdraw-all` after a new version (mended).** A device that had not accepted the rule's new version refused it, although a withdrawal releases nothing. Another device's bids then stood.
+The client had always signed such a notice. Only the agent's check was too wide, for `disown` too. Test: `a_market_goes_on_under_a_new_version_for_those_who_accept_it`.
 
-**A command and a starting agent.** If a `bidder` or `shipper` command holds the folder, `bulkhead agent` exits at once, and a command fails in an agent's first 50 ms. Each should wait for the other.
+**A command and a starting agent (mended).** If a command held the folder, `bulkhead agent` exited at once, and a command failed in an agent's first 50 ms.
+Each now waits until it has the lock or the socket answers. So two commands take turns too, and only a second agent is refused. Test: `an_agent_and_a_command_wait_for_whoever_has_their_folder`.

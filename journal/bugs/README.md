@@ -583,7 +583,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [2500](2500-a-starved-link-left-quic.md) | A link between workers that were short of cores was ended |
 | [2501](2501-a-killed-finish-left-the-fence.md) | A killed `refound finish` could keep its node from ever starting |
 | [2603](2603-saved-terms-missed-the-open-auction.md) | New terms were called saved, and missed the open auction |
-| [2604](2604-three-finds-of-the-check-of-loads.md) | Three finds of the independent check of loads (open) |
+| [2604](2604-three-finds-of-the-check-of-loads.md) | Three finds of the independent check of loads |
 | [2606](2606-a-late-plea-after-a-reboot.md) | A worker asked for the administrator's word after its operator was back |
-| [2607](2607-a-new-folder-never-posts.md) | After the migration, a new folder can refuse every posting (open) |
+| [2607](2607-a-new-folder-never-posts.md) | After the migration, a new folder can refuse every posting |
 | [3200](3200-a-revocation-did-not-wait-for-its-tombstone.md) | A revocation just after a start did not wait for its tombstone |

@@ -41,7 +41,8 @@ pub struct Events<'a> {
     unread: Vec<u8>,
 }
 
-/// `errand` runs again if the account has got a new key meanwhile. `patience` is for fetching that.
+/// `errand` runs again if the account has got a new key meanwhile. `patience` is for fetching that, and for
+/// another command that has the folder.
 pub fn with_agent(
     home: &Path,
     patience: Duration,
@@ -52,15 +53,15 @@ pub fn with_agent(
         local: None,
         has_exact_integers: false,
     };
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    if runtime.block_on(connect(home)).is_ok() {
+    let Some(_lock) = home::hold_unless_served(home, patience)? else {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
         // Whoever could write to the folder could have put a socket of their own there.
         crate::files::make_private(home)?;
         return runtime.block_on(errand(&remote));
-    }
-    home::run_as_party(home, patience, |config| {
+    };
+    home::with_present_key(home, patience, |config| {
         let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
         runtime.block_on(async {
             let local = Local::open(runtime.host(home), config, home).await?;
@@ -214,6 +215,14 @@ pub fn print_notes(answer: &Value, file: Option<&Path>) {
         let note = in_a_commands_words(note);
         eprintln!("note: {}{note}", source.as_deref().unwrap_or_default());
     }
+}
+
+/// Whether an agent listens on the folder's socket.
+pub fn is_served(home: &Path) -> bool {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_io()
+        .build();
+    runtime.is_ok_and(|it| it.block_on(connect(home)).is_ok())
 }
 
 async fn connect(home: &Path) -> io::Result<UnixStream> {

@@ -154,14 +154,23 @@ pub fn remove_durably(file: &Path) -> Result<()> {
 /// Keeps other processes out of a folder for as long as the file is held. Two would garble one
 /// journal.
 pub fn lock(folder: &Path) -> Result<fs::File> {
+    try_lock(folder)?.ok_or_else(|| in_use(folder))
+}
+
+/// `None` if another process has it.
+pub fn try_lock(folder: &Path) -> Result<Option<fs::File>> {
     let lock =
         fs::File::open(folder).with_context(|| format!("cannot use {}", folder.display()))?;
     match lock.try_lock() {
-        Err(fs::TryLockError::WouldBlock) => bail!("another process is using {}", folder.display()),
+        Err(fs::TryLockError::WouldBlock) => Ok(None),
         locked => locked
-            .map(|()| lock)
+            .map(|()| Some(lock))
             .with_context(|| format!("cannot lock {}", folder.display())),
     }
+}
+
+pub fn in_use(folder: &Path) -> anyhow::Error {
+    anyhow::anyhow!("another process is using {}", folder.display())
 }
 
 /// A key file is one line of 64 hex digits.

@@ -1,6 +1,7 @@
 //! A bidder's folder: its key, the cluster that it trusts, and the journals of what it has signed.
 
 use crate::{
+    agent_calls,
     device::{self, Device},
     files,
 };
@@ -15,8 +16,12 @@ use std::{
     fs,
     io::ErrorKind,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
+
+/// How often a process looks whether another has let go of its folder, and how long it does so without saying it.
+const LOCK_POLL: Duration = Duration::from_millis(20);
+const SILENT_WAIT: Duration = Duration::from_secs(1);
 
 const KEY: &str = "identity.key";
 const SETTINGS: &str = "bidder.toml";
@@ -86,12 +91,37 @@ pub fn configure(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<(
 pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
     let config = read(folder)?;
     let lock = files::lock(folder)?;
+    convert(folder, &config)?;
+    Ok((config, lock))
+}
+
+/// Opens the folder once no other process has it, and gives its lock. `None` if an agent serves it.
+pub fn hold_unless_served(folder: &Path, patience: Duration) -> Result<Option<fs::File>> {
+    let began = Instant::now();
+    let mut is_announced = false;
+    while !agent_calls::is_served(folder) {
+        let config = read(folder)?;
+        if let Some(lock) = files::try_lock(folder)? {
+            convert(folder, &config)?;
+            return Ok(Some(lock));
+        }
+        if began.elapsed() > patience {
+            return Err(files::in_use(folder));
+        }
+        if began.elapsed() > SILENT_WAIT && !std::mem::replace(&mut is_announced, true) {
+            eprintln!("Waiting for another process that is using {}", folder.display());
+        }
+        std::thread::sleep(LOCK_POLL);
+    }
+    Ok(None)
+}
+
+fn convert(folder: &Path, config: &Config) -> Result<()> {
     bulkhead_migrate::bidder::convert_folder(folder)
         .and_then(|_| {
             bulkhead_migrate::agent::import_folder(folder, config.first_key(), &config.deployment)
         })
-        .with_context(|| format!("cannot convert {} from format 12", folder.display()))?;
-    Ok((config, lock))
+        .with_context(|| format!("cannot convert {} from format 12", folder.display()))
 }
 
 /// For a command that leaves the folder's journals alone, and so may run beside its agent.
@@ -152,16 +182,6 @@ fn role_within(folder: &Path) -> (PathBuf, Option<String>) {
 pub fn bare_key(folder: &Path) -> Result<Option<SecretKey>> {
     let file = folder.join(KEY);
     file.exists().then(|| files::read_key(&file)).transpose()
-}
-
-/// Has the folder to itself, and runs a party on it [with its present key](with_present_key).
-pub fn run_as_party(
-    folder: &Path,
-    timeout: Duration,
-    party: impl FnMut(Config) -> Result<()>,
-) -> Result<()> {
-    let (_, _lock) = open(folder)?;
-    with_present_key(folder, timeout, party)
 }
 
 /// Whenever `party` ends with [`Error::KeyReplaced`], this fetches the account's new key, and begins again.

@@ -479,11 +479,17 @@ impl Bidder {
     }
 
     /// A revoked party gets no more receipts, so whatever it signed would stay pending until the close.
-    pub fn check_admitted(&self) -> Result<(), Problem> {
+    fn check_not_revoked(&self) -> Result<(), Problem> {
         if self.client.is_revoked() {
             let reason = "nothing was sent, because the exchange has revoked this party; ask its administrators";
             return Err(Problem::new(Kind::Forbidden, reason));
         }
+        Ok(())
+    }
+
+    /// For whatever has an input. The owner must have accepted the version that would release it.
+    pub fn check_admitted(&self) -> Result<(), Problem> {
+        self.check_not_revoked()?;
         let accepted = self.client.check_rule_accepted();
         accepted.map_err(|why| Problem::new(Kind::Conflict, format!("nothing was sent: {why}")))
     }

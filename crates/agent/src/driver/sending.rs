@@ -311,7 +311,7 @@ impl Bidder {
         round: u64,
         wait: Duration,
     ) -> Result<Sent, Problem> {
-        self.check_admitted()?;
+        self.check_not_revoked()?;
         let last = self.window(round, self.stages() - 1);
         self.check_open(last).await?;
         for window in self.client.open_windows(round).await {
@@ -326,7 +326,7 @@ impl Bidder {
 
     /// Has nothing count that the party's former keys have signed in the open rounds.
     pub async fn disown(&self, wait: Duration) -> Result<Sent, Problem> {
-        self.check_admitted()?;
+        self.check_not_revoked()?;
         let tickets = self.patiently(self.client.disown()).await?;
         if tickets.is_empty() {
             let reason = "nothing was sent, because no removed device has had a part in a round that is open";

@@ -1,4 +1,4 @@
-use crate::home;
+use crate::{files, home};
 use anyhow::{Result, ensure};
 use bulkhead_agent::{Agent, Remote};
 use bulkhead_client::{Config, Focus};
@@ -78,7 +78,8 @@ pub fn run(
 ) -> Result<()> {
     let remote = sharing.remote()?;
     let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
-    home::run_as_party(&home, Duration::MAX, |config| {
+    let _lock = home::hold_unless_served(&home, Duration::MAX)?.ok_or_else(|| files::in_use(&home))?;
+    home::with_present_key(&home, Duration::MAX, |config| {
         serve(
             config,
             &home,

@@ -207,6 +207,9 @@ fn a_market_goes_on_under_a_new_version_for_those_who_accept_it() {
 
     let bid = "PUT /v1/rounds/4/bids/asks/0/0";
     assert_eq!(doubter.ask(bid, r#"{"cents": 1}"#).0, 409);
+    // Finding 2604. Another of its devices may have bid.
+    let (status, answer) = doubter.ask("DELETE /v1/rounds/4/bids", "");
+    assert_eq!(status, 200, "{answer}");
     assert_eq!(doubter.ask("GET /v1/successor", "").1["first_round"], 3);
     let said = market
         .party("carrier-2", r#"--round 4 bid asks 0 {"cents":1}"#)
