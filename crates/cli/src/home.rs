@@ -109,7 +109,10 @@ pub fn hold_unless_served(folder: &Path, patience: Duration) -> Result<Option<fs
             return Err(files::in_use(folder));
         }
         if began.elapsed() > SILENT_WAIT && !std::mem::replace(&mut is_announced, true) {
-            eprintln!("Waiting for another process that is using {}", folder.display());
+            eprintln!(
+                "Waiting for another process that is using {}",
+                folder.display()
+            );
         }
         std::thread::sleep(LOCK_POLL);
     }

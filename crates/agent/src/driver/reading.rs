@@ -448,7 +448,10 @@ mod tests {
             let reading = read_into(&store, (0..40).map(read));
             let outcome = host.timeout(TIMEOUT, reading).await;
             assert!(outcome.expect("the store is wedged").unwrap());
-            assert_eq!(store.state().market.history.missing(Feed::Events, 0..40), []);
+            assert_eq!(
+                store.state().market.history.missing(Feed::Events, 0..40),
+                []
+            );
         });
     }
 }

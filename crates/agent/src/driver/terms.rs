@@ -4,12 +4,15 @@
 //! of each round that is over.
 
 use super::{AgentContext, Bidder, TIMEOUT, reading::ROUNDS_AT_ONCE};
-use crate::{model::{
-    bids::{BidStatus, canonical, judge},
-    loads::{Load, LoadState, Signed},
-    page::Page,
-    problem::Problem,
-}, store::Shelf};
+use crate::{
+    model::{
+        bids::{BidStatus, canonical, judge},
+        loads::{Load, LoadState, Signed},
+        page::Page,
+        problem::Problem,
+    },
+    store::Shelf,
+};
 use anyhow::Result;
 use bulkhead_protocol::{load::Reference, timing};
 use futures::{StreamExt, stream};

@@ -78,7 +78,8 @@ pub fn run(
 ) -> Result<()> {
     let remote = sharing.remote()?;
     let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
-    let _lock = home::hold_unless_served(&home, Duration::MAX)?.ok_or_else(|| files::in_use(&home))?;
+    let _lock =
+        home::hold_unless_served(&home, Duration::MAX)?.ok_or_else(|| files::in_use(&home))?;
     home::with_present_key(&home, Duration::MAX, |config| {
         serve(
             config,
