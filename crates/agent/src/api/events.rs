@@ -3,7 +3,13 @@
 use super::{Shared, caller::Caller};
 use crate::{
     driver::AgentContext,
-    model::{events::Event, history::Feed, problem::Problem, state::Change, webhook::Endpoint},
+    model::{
+        events::Event,
+        history::Feed,
+        problem::Problem,
+        state::Change,
+        webhook::{Endpoint, Wishes},
+    },
 };
 use axum::{
     Extension, Json,
@@ -14,11 +20,11 @@ use axum::{
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{net::IpAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-const PAGE_EVENTS: usize = 1_000;
+pub(super) const PAGE_EVENTS: usize = 1_000;
 const URL_BYTES_MAX: usize = 2_000;
 
 type WebhookAnswer = Result<Json<Option<WebhookStatus>>, Problem>;
@@ -48,6 +54,12 @@ struct NewWebhook {
     url: String,
     /// The id after which to start. The default is to go on where the last address was, or else to send only what comes from now on.
     after: Option<u64>,
+    /// Have each request be a list of up to so many events. Without this, each is one event.
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 1000)]
+    batch: Option<NonZeroUsize>,
+    /// Also send `loads.listed` when a round has new loads that this folder follows.
+    #[serde(default)]
+    new_loads: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -55,6 +67,9 @@ struct WebhookStatus {
     url: String,
     /// For the receiver's Standard Webhooks library.
     secret: String,
+    /// Null if each request is one event.
+    batch: Option<usize>,
+    new_loads: bool,
     /// The id of the last event that the receiver has taken, or is not to get.
     delivered: u64,
     /// Why the last attempt failed. Null if it did not.
@@ -68,6 +83,8 @@ fn webhook_status(context: &AgentContext) -> Option<WebhookStatus> {
     Some(WebhookStatus {
         url: endpoint.url.clone(),
         secret: format!("whsec_{}", BASE64_STANDARD.encode(endpoint.secret)),
+        batch: endpoint.wishes.batch.map(NonZeroUsize::get),
+        new_loads: endpoint.wishes.new_loads,
         delivered: state.market.delivered.unwrap_or(0).min(latest),
         failure: context.webhook_failure.lock().clone(),
     })
@@ -132,9 +149,17 @@ async fn put_webhook(
     body: Bytes,
 ) -> WebhookAnswer {
     caller.check_owner()?;
-    let NewWebhook { url, after } =
-        serde_json::from_slice(&body).map_err(|error| Problem::invalid(error.to_string()))?;
+    let NewWebhook {
+        url,
+        after,
+        batch,
+        new_loads,
+    } = serde_json::from_slice(&body).map_err(|error| Problem::invalid(error.to_string()))?;
     check_url(&url).map_err(Problem::invalid)?;
+    if batch.is_some_and(|it| it.get() > PAGE_EVENTS) {
+        return Err(Problem::invalid("a batch has 1,000 events at most"));
+    }
+    let wishes = Wishes { batch, new_loads };
     context.check_position(after.unwrap_or(0))?;
     #[cfg(not(target_family = "wasm"))]
     let user = super::serve::loopback::listening_user(&url);
@@ -145,7 +170,15 @@ async fn put_webhook(
     let setting = context.store.change(|state| {
         let old = state.webhook.as_ref();
         let position = after.or(old.and(state.market.delivered)).or(now);
-        let endpoint = Endpoint::after(old, Endpoint { url, secret, user });
+        let endpoint = Endpoint::after(
+            old,
+            Endpoint {
+                url,
+                secret,
+                user,
+                wishes,
+            },
+        );
         anyhow::Ok(vec![
             Change::Webhook(Some(endpoint)),
             Change::Delivered(position),

@@ -83,6 +83,20 @@ impl AgentContext {
         let coming = self.store.until(|it| next_page(it, Feed::Events, after));
         let left = deadline.since(self.host.now());
         self.host.timeout(left, coming).await;
+        self.events_at_hand(after, most).await
+    }
+
+    /// Up to so many events after this position, once there is one.
+    pub async fn due_events(&self, after: u64, most: usize) -> Result<Vec<Event>> {
+        self.want(Feed::Events, after);
+        self.store
+            .until(|it| next_page(it, Feed::Events, after))
+            .await;
+        self.events_at_hand(after, most).await
+    }
+
+    async fn events_at_hand(&self, after: u64, most: usize) -> Result<Vec<Event>> {
+        let next = |after| next_page(&self.store.state(), Feed::Events, after);
         let mut found: Vec<Event> = Vec::new();
         loop {
             let last = found.last().map_or(after, |event| event.id);

@@ -17,7 +17,7 @@ impl Bidder {
             .clone()
     }
 
-    pub(super) fn following_revision(&self) -> u64 {
+    pub fn following_revision(&self) -> u64 {
         self.store
             .state()
             .market

@@ -122,7 +122,7 @@ pub struct Bidder {
     pub client: Client,
     pub description: Arc<Description>,
     /// That of this version. It names the owner's orders for it.
-    first_round: u64,
+    pub first_round: u64,
     standing: Arc<StandingBids>,
     membership: Arc<Membership>,
 }

@@ -19,7 +19,7 @@ pub struct RoundState {
     closes_in_ms: Option<u64>,
     /// It differs for any other round, market, cluster or party. Keep it with a note about the round, to tell later
     /// whether the note still applies.
-    key: String,
+    pub key: String,
     /// The same for a note that the results before each stage have been dealt with.
     stage_keys: Vec<String>,
 }
@@ -54,6 +54,14 @@ impl Bidder {
             closes_in_ms: close.map(|it| it.since(self.client.exchange_time()).as_millis() as u64),
             key: self.key(round, round),
             stage_keys: windows.map(stage_key).collect(),
+        }
+    }
+
+    /// Until a later round is open.
+    pub async fn until_over(&self, round: u64) {
+        let mut calendar = self.calendar();
+        while calendar.open.round <= round {
+            calendar = self.client.calendar_after(&calendar).await;
         }
     }
 

@@ -1,6 +1,7 @@
 //! Where the owner wants the events sent.
 
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroUsize;
 
 /// Its address may hold a token, so none of it goes to a log.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -9,6 +10,17 @@ pub struct Endpoint {
     pub secret: [u8; 32],
     /// For plain http, the local user who had the port when the owner set it.
     pub user: Option<u32>,
+    #[serde(flatten)]
+    pub wishes: Wishes,
+}
+
+/// What the receiver can take, besides one event in a request.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Wishes {
+    /// Each request is a list of up to so many.
+    pub batch: Option<NonZeroUsize>,
+    pub new_loads: bool,
 }
 
 impl Endpoint {
@@ -20,7 +32,8 @@ impl Endpoint {
         };
         Self {
             user: new.user.or(same.user),
-            ..same.clone()
+            secret: same.secret,
+            ..new
         }
     }
 }

@@ -145,6 +145,7 @@ fn a_webhook_that_is_removed_leaves_no_address_on_the_disk() {
             url: "https://tms.example/?token=hunter2".into(),
             secret: [0; 32],
             user: None,
+            wishes: Default::default(),
         };
         store.make(Change::Webhook(Some(endpoint))).await.unwrap();
         assert!(is_on_disk());

@@ -9,8 +9,12 @@ use crate::{
 };
 use serde_json::{Value as Json, json};
 use std::{
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Read, Write},
+    net::TcpListener,
     process::{Command, Stdio},
+    sync::mpsc,
+    thread,
+    time::Duration,
 };
 use tempfile::TempDir;
 
@@ -123,4 +127,150 @@ fn the_integration_bids_once_and_stores_every_award_whoever_is_killed() {
         json!([])
     );
     assert_eq!(carrier.ask("GET /v1/events?after=1001", "").0, 422);
+}
+
+/// Gives its address, and a way to wait for the next thing that has been posted there in a list.
+fn receiver() -> (String, impl Fn() -> Json) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let (posts, posted) = mpsc::channel();
+    thread::spawn(move || {
+        for link in listener.incoming() {
+            let mut link = BufReader::new(link.unwrap());
+            let head = link.by_ref().lines().map(Result::unwrap);
+            let head = Vec::from_iter(head.take_while(|it| !it.is_empty()));
+            let length = head
+                .iter()
+                .find_map(|it| it.strip_prefix("content-length: "));
+            let Some(length) = length else { continue };
+            let mut body = vec![0; length.parse().unwrap()];
+            link.read_exact(&mut body).unwrap();
+            let answer = b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n";
+            link.get_mut().write_all(answer).unwrap();
+            for item in serde_json::from_slice::<Vec<Json>>(&body).unwrap() {
+                posts.send(item).ok();
+            }
+        }
+    });
+    let next = move || posted.recv_timeout(Duration::from_secs(150)).unwrap();
+    (url, next)
+}
+
+#[test]
+fn a_carrier_hears_of_each_new_load_on_its_lanes_once_and_of_its_lost_bids() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let cluster = folder.path();
+    let _operators = Running::up(bulkhead(
+        "up {} {} --members 3",
+        &[&cluster, &example("freight")],
+    ));
+    let agents = ["shipper-0", "carrier-0", "carrier-1", "carrier-2"];
+    let agents = agents.map(|it| Agent::at(cluster.join("bidders").join(it)));
+    let [shipper, winner, loser, idle] = &agents;
+    let _running = [shipper, winner, idle].map(Agent::start);
+    let running = loser.start();
+    let ask = |agent: &Agent, request: &str, body: Json| {
+        let (status, answer) = agent.ask(request, &body.to_string());
+        assert_eq!(status, 200, "{answer}");
+    };
+    let post = |references: &[usize]| {
+        let loads = references.iter().copied().map(load).collect();
+        ask(shipper, "POST /v1/loads?last_round=9", loads);
+        close(cluster, "freight");
+    };
+    let (url, next_post) = receiver();
+    ask(
+        loser,
+        "PUT /v1/following",
+        json!({"origin": ["Norfolk, VA"]}),
+    );
+    let webhook = json!({"url": url, "after": 0, "batch": 100, "new_loads": true});
+    ask(loser, "PUT /v1/webhook", webhook);
+
+    // The list also has the auction that takes the carrier's fleet, whatever its lane.
+    let followed = |round: u64| {
+        let listed = loser.ask(&format!("GET /v1/rounds/{round}/auctions"), "").1;
+        let listed = listed.as_array().unwrap().iter().cloned();
+        Json::from_iter(listed.filter(|it| it["parameters"]["origin"] == "Norfolk, VA"))
+    };
+
+    post(&[0, 1, 2]);
+    let notice = next_post();
+    assert_eq!(notice["type"], "loads.listed");
+    assert_eq!(notice["data"]["round"], 1);
+    let first_loads = followed(1);
+    assert_eq!(notice["data"]["auctions"], first_loads);
+    assert_eq!(first_loads.as_array().unwrap().len(), 2);
+
+    let contested = &first_loads[0];
+    for (carrier, linehaul) in [(winner, "$500"), (loser, "$600")] {
+        let offer = json!({
+            "linehaul": linehaul, "fuel": "0.10", "transit": 24, "trailer": "Van", "payload": 45000,
+            "available": "2099-03-01",
+        });
+        let bids = json!([{"auction": contested["auction"], "value": offer}]);
+        ask(carrier, "POST /v1/rounds/1/bids/offers", bids);
+    }
+    post(&[3, 11]);
+    let mut posts = [next_post(), next_post()];
+    posts.sort_by_key(|it| it["type"].to_string());
+    let [lost, notice] = posts;
+    assert_eq!(lost["type"], "bids.lost");
+    assert_eq!(
+        lost["data"]["auctions"],
+        json!([{"auction": contested["auction"], "load": contested["load"]}])
+    );
+    // The unsold load runs again, and is no news.
+    let listed = followed(2);
+    let (old, new): (Vec<_>, Vec<_>) =
+        (listed.as_array().unwrap().iter()).partition(|it| it["load"] == first_loads[1]["load"]);
+    assert_eq!([old.len(), new.len()], [1, 1]);
+    assert_eq!(notice["data"]["auctions"], json!(new));
+
+    let won = winner.until("/v1/events", |it| it[0].is_object());
+    assert_eq!(
+        (&won[0]["type"], &won[1]),
+        (&json!("award.made"), &Json::Null)
+    );
+    idle.until("/v1/rounds/1/results", |it| it[0].is_object());
+    assert_eq!(idle.ask("GET /v1/events", "").1, json!([]));
+    drop(running);
+    loser.lose_folder();
+    let _running = loser.start();
+    assert_eq!(
+        loser.until("/v1/events", |it| it[0].is_object()),
+        json!([lost])
+    );
+}
+
+#[test]
+fn a_folder_that_reads_every_result_has_lost_only_where_it_has_bid() {
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let cluster = folder.path();
+    let _operators = Running::up(bulkhead("up {} {}", &[&cluster, &example("lane")]));
+    let shipper = Agent::at(cluster.join("bidders/shipper-0"));
+    let _shipping = shipper.start();
+    let lane = |it| json!({"reference": it, "parameters": {"miles": 500}, "inputs": {"terms": {"reserve": 90000, "max_transit": 48}}});
+    let loads = json!(["A", "B"].map(lane)).to_string();
+    assert_eq!(shipper.ask("POST /v1/loads", &loads).0, 200);
+    close(cluster, "lane");
+    let carrier = Agent::at(cluster.join("bidders/carrier-0"));
+    let _running = carrier.serve(&mut bulkhead("agent {} --all", &[&carrier.home]));
+    carrier.until("/v1/rounds/1/auctions", |it| it[1].is_object());
+    let bids = json!([{"auction": 1, "value": {"linehaul": 150000, "fuel": 40, "transit": 30}}])
+        .to_string();
+    let (status, answer) = carrier.ask("POST /v1/rounds/1/bids/offers", &bids);
+    assert_eq!(status, 200, "{answer}");
+    close(cluster, "lane");
+
+    let results = carrier.until("/v1/rounds/1/results", |it| it[0].is_object());
+    assert!(results[0]["auctions"].as_array().unwrap().len() > 1);
+    let events = carrier.until("/v1/events", |it| it[0].is_object());
+    let load = &results[0]["auctions"][1]["load"];
+    assert_eq!(
+        events[0]["data"]["auctions"],
+        json!([{"auction": 1, "load": load}])
+    );
 }

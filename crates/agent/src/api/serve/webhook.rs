@@ -1,15 +1,16 @@
-//! Sending the events as Standard Webhooks (standardwebhooks.com), one at a time.
+//! Sending the events as Standard Webhooks (standardwebhooks.com), one request at a time.
 //!
-//! An event is sent until the receiver takes it, and that is on disk before the next is sent. So only
-//! the last one can come again, and none comes after a later one. No redirect or proxy is followed.
+//! A request is sent until the receiver takes it, and that is on disk before the next is sent. So only
+//! the last one's events can come again, and none comes after a later one. No redirect or proxy is followed.
+
+mod new_loads;
 
 use super::loopback;
 use crate::{
+    api::events::PAGE_EVENTS,
     driver::AgentContext,
     model::{
         digits,
-        events::Event,
-        history::Feed,
         state::{Change, State},
         webhook::Endpoint,
     },
@@ -27,8 +28,10 @@ use hyper_util::{
     rt::TokioExecutor,
 };
 use parking_lot::Mutex;
+use serde::Serialize;
 use std::{
     convert::Infallible,
+    num::NonZeroUsize,
     time::{Duration, UNIX_EPOCH},
 };
 use tokio::time::{sleep, timeout};
@@ -46,6 +49,32 @@ fn signature(secret: &[u8], key: &str, seconds: u64, body: &str) -> String {
     let secret = hmac::Key::new(hmac::HMAC_SHA256, secret);
     let tag = hmac::sign(&secret, format!("{key}.{seconds}.{body}").as_bytes());
     format!("v1,{}", BASE64_STANDARD.encode(tag))
+}
+
+/// What one request has.
+struct Message {
+    /// For the header `webhook-id`.
+    key: String,
+    body: String,
+}
+
+impl Message {
+    /// There is one item, unless the receiver takes lists.
+    fn of<T: Serialize>(endpoint: &Endpoint, items: &[T], key_of: fn(&T) -> &str) -> Result<Self> {
+        let first = items.first().context("a message has an event")?;
+        let key = key_of(first);
+        Ok(match endpoint.wishes.batch {
+            None => Self {
+                key: key.into(),
+                body: digits::to_json(first)?,
+            },
+            // A list that has grown since a restart is another message, or a receiver would drop it as a repeat.
+            Some(_) => Self {
+                key: format!("{key}_{}", items.len()),
+                body: digits::to_json(&items)?,
+            },
+        })
+    }
 }
 
 struct Sender {
@@ -79,17 +108,17 @@ impl Sender {
         Ok(self.secure.insert(secure).request(request))
     }
 
-    async fn send(&mut self, endpoint: &Endpoint, event: &Event) -> Result<()> {
-        let body = digits::to_json(event)?;
+    async fn send(&mut self, endpoint: &Endpoint, message: &Message) -> Result<()> {
+        let Message { key, body } = message;
         let seconds = UNIX_EPOCH.elapsed()?.as_secs();
-        let signature = signature(&endpoint.secret, &event.key, seconds, &body);
+        let signature = signature(&endpoint.secret, key, seconds, body);
         let request = Request::post(&endpoint.url)
             .header(header::CONTENT_TYPE, "application/json")
             .header(header::USER_AGENT, "bulkhead-agent")
-            .header("webhook-id", &event.key)
+            .header("webhook-id", key)
             .header("webhook-timestamp", seconds)
             .header("webhook-signature", signature)
-            .body(body)?;
+            .body(body.clone())?;
         let answer = timeout(ANSWER_TIMEOUT, self.begin(request)?).await;
         let answer = answer.context("the receiver did not answer in time")?;
         let answer = answer.map_err(|error| explain(error.into()))?;
@@ -98,6 +127,19 @@ impl Sender {
         timeout(BODY_TIMEOUT, rest).await.ok();
         ensure!(status.is_success(), "the receiver answered {status}");
         Ok(())
+    }
+
+    async fn send_until_taken(
+        &mut self,
+        context: &AgentContext,
+        endpoint: &Endpoint,
+        message: &Message,
+    ) {
+        let mut pause = PAUSE_MIN;
+        while let Err(error) = self.send(endpoint, message).await {
+            back_off(context, error, &mut pause).await;
+        }
+        *context.webhook_failure.lock() = None;
     }
 }
 
@@ -120,6 +162,14 @@ fn task_of(state: &State) -> Option<(Endpoint, u64)> {
 
 /// Ends only if the disk fails.
 pub async fn deliver(context: &AgentContext) -> Result<Infallible> {
+    tokio::select! {
+        biased;
+        outcome = deliver_events(context) => outcome,
+        outcome = new_loads::announce(context) => outcome,
+    }
+}
+
+async fn deliver_events(context: &AgentContext) -> Result<Infallible> {
     loop {
         let (endpoint, delivered) = context.store.until(task_of).await;
         let expected = Mutex::new([delivered; 2]);
@@ -146,32 +196,31 @@ async fn deliver_to(
     let mut pause = PAUSE_MIN;
     let mut delivered = expected.lock()[0];
     loop {
-        let due = match context.next_events(Feed::Events, delivered).await {
+        let due = match context.due_events(delivered, PAGE_EVENTS).await {
             Ok(due) => due,
             Err(error) => {
                 back_off(context, error, &mut pause).await;
                 continue;
             }
         };
-        for event in due {
-            while let Err(error) = sender.send(endpoint, &event).await {
-                back_off(context, error, &mut pause).await;
-            }
-            pause = PAUSE_MIN;
-            *context.webhook_failure.lock() = None;
-            *expected.lock() = [delivered, event.id];
+        pause = PAUSE_MIN;
+        for events in due.chunks(endpoint.wishes.batch.map_or(1, NonZeroUsize::get)) {
+            let message = Message::of(endpoint, events, |it| &it.key)?;
+            sender.send_until_taken(context, endpoint, &message).await;
+            let last = events.last().map_or(delivered, |it| it.id);
+            *expected.lock() = [delivered, last];
             let mut is_ours = false;
             let advancing = context.store.change(|state| {
                 is_ours = task_of(state) == Some((endpoint.clone(), delivered));
                 anyhow::Ok(Vec::from_iter(
-                    is_ours.then_some(Change::Delivered(Some(event.id))),
+                    is_ours.then_some(Change::Delivered(Some(last))),
                 ))
             });
             advancing.await?;
             if !is_ours {
                 return Ok(());
             }
-            delivered = event.id;
+            delivered = last;
             *expected.lock() = [delivered; 2];
         }
     }
@@ -231,6 +280,7 @@ for _ in range(2):
             url: url.clone(),
             secret: [0; 32],
             user: loopback::listening_user(&url),
+            wishes: Default::default(),
         };
         let send = async |endpoint: &Endpoint| {
             let request = Request::post(&url).body(String::new()).unwrap();

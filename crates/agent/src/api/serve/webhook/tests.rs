@@ -2,7 +2,7 @@ use super::*;
 use crate::{
     api::{self, Caller, NamesFile},
     model::{
-        events::{self, News},
+        events::{self, Event, News},
         history::{Reading, Summary},
         page::Page,
     },
@@ -72,7 +72,11 @@ async fn start(host: &Host) -> Arc<AgentContext> {
 
 /// Gives the secret.
 async fn set(context: &Arc<AgentContext>, url: &str, after: Option<u64>) -> [u8; 32] {
-    let body = json!({"url": url, "after": after}).to_string();
+    set_to(context, json!({"url": url, "after": after})).await
+}
+
+async fn set_to(context: &Arc<AgentContext>, webhook: Value) -> [u8; 32] {
+    let body = webhook.to_string();
     let request = Request::put("/v1/webhook").extension(Caller::Owner);
     let mut api = api::api(context.clone(), NamesFile(None));
     let response = api.call(request.body(Body::from(body)).unwrap()).await;
@@ -172,6 +176,41 @@ fn a_new_address_gets_a_new_secret_and_what_the_old_one_has_not_taken() {
             assert_eq!(set(&context, &new_url, Some(0)).await, new_secret);
             expect(&mut new, 1).await;
             assert!(old.is_empty());
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_batch_is_a_list_that_comes_again_whole_until_it_is_taken() {
+    on_a_disk(async |host| {
+        let (url, mut calls) = receiver().await;
+        let mut expect_list = async |places: &[u64], status: Option<StatusCode>| {
+            let (headers, body, answer) = calls.recv().await.unwrap();
+            let events: Vec<Value> = serde_json::from_str(&body).unwrap();
+            let ids = Vec::from_iter(events.iter().map(|it| it["id"].as_u64().unwrap()));
+            assert_eq!(ids, Vec::from_iter(places.iter().copied().map(id)));
+            status.map(|it| answer.send(it));
+            headers["webhook-id"].clone()
+        };
+        let context = start(&host).await;
+        let secret = set_to(&context, json!({"url": url, "after": 0, "batch": 2})).await;
+        delivering(&context, async {
+            let refused = expect_list(&[1, 2], Some(StatusCode::BAD_GATEWAY)).await;
+            assert_eq!(expect_list(&[1, 2], Some(StatusCode::OK)).await, refused);
+            expect_list(&[3], None).await;
+        })
+        .await;
+
+        drop(context);
+        let context = start(&host).await;
+        delivering(&context, async {
+            expect_list(&[3], Some(StatusCode::OK)).await;
+            let is_delivered = |it: &State| (it.market.delivered == Some(id(3))).then_some(());
+            context.store.until(is_delivered).await;
+            let wider = json!({"url": url, "after": 0, "batch": 1000});
+            assert_eq!(set_to(&context, wider).await, secret);
+            expect_list(&[1, 2, 3], None).await;
         })
         .await;
     });
