@@ -209,7 +209,7 @@ impl Judge for LedgerJudge {
                 Entry::PartySeal(_)
                 | Entry::LaterKeySeal(_)
                 | Entry::Network(_)
-                | Entry::Account(AccountEntry::Accepted(_)),
+                | Entry::Account(AccountEntry::Accepted(_) | AccountEntry::Backup(_)),
             ) => Some(Bulk::Background),
             _ => None,
         }

@@ -4,7 +4,7 @@
 //! Every request may be repeated. An answer is believed once t + 1 operators give it.
 
 use crate::{
-    account::{AccountEntry, AccountRecord, KeyBytes, Mandate, Profile},
+    account::{AccountEntry, AccountRecord, Backup, KeyBytes, Mandate, Profile},
     suspension::{SignedDecision, SuspensionsView},
 };
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, Shard};
@@ -30,6 +30,8 @@ pub enum Request {
     Directory(DeploymentId, DirectoryRequest),
     /// For a key that has no account to show them.
     Revocations(KeyBytes),
+    /// Only the devices of the party's account are shown it.
+    Backup(DeploymentId, Party),
     /// For the deployment's registrar.
     Suspensions(DeploymentId),
     /// For the log. It is answered as `Submit` is.
@@ -55,6 +57,7 @@ pub enum Reply {
     Directory(DirectoryReply),
     /// The key's revoked parties, each with its deployment's name.
     Revocations(Vec<(String, Party)>),
+    Backup(Backup),
     Suspensions(SuspensionsView),
 }
 

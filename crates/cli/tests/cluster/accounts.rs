@@ -2,6 +2,7 @@
 
 mod approved;
 mod former_sheets;
+mod recovery;
 mod theft;
 
 use crate::{

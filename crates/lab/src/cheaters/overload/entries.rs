@@ -90,6 +90,7 @@ fn vary(entry: &mut Entry, serial: u64) {
         Entry::Inbox(new) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Accepted(batch)) => Some(&mut batch.signature),
         Entry::Account(AccountEntry::NewCode(new)) => Some(&mut new.signature),
+        Entry::Account(AccountEntry::Backup(new)) => Some(&mut new.signature),
         Entry::Account(AccountEntry::Declared(declaration)) => declaration.signatures.last_mut(),
         Entry::Network(signed) => Some(&mut signed.signature),
         Entry::Decision(signed) => Some(&mut signed.signature),

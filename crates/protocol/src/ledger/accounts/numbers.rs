@@ -1,6 +1,6 @@
 //! One number for each account, in all its roles and deployments: rule AC8 of
 //! `docs/protocol/governance.md`. Rules rely on it to keep a broker off its own load.
-//! And one account for each carrier number: rule AC10.
+//! And one account for each carrier number: rule AC11.
 
 use super::store::KeyUse;
 use crate::{
