@@ -121,7 +121,7 @@ fn a_load_is_offered_to_a_network_alone_and_a_rivals_limit_on_trucks_still_holds
     } = &board;
     let shipper = |words: &str| market.run(&format!("shipper Mill {words}"));
     let found = json!({"party": "carrier-100001", "company": "Acme", "carrier_number": "MC-0042"});
-    assert_eq!(lines(&shipper("find ac").succeeds()), [found.clone()]);
+    assert_eq!(lines(&shipper("find ac").succeeds()), std::slice::from_ref(&found));
     board.write("loads.csv", LOADS);
     assert!(
         shipper("add loads.csv")
