@@ -7,7 +7,7 @@ use crate::resting::lasting_market;
 use bulkhead_devnet::local::Node;
 use bulkhead_lab::{
     cheaters::{Cheat, bidders::Trick},
-    simulate::{Cluster, INVITED, Member, Scenario, Size, Staged, simulate, stage},
+    simulate::{Cluster, INVITED, Member, Scenario, Size, simulate, stage},
 };
 use bulkhead_primitives::{OperatorId, Party};
 use std::time::Duration;
@@ -21,23 +21,25 @@ fn market(shards: u16) -> Scenario {
     scenario
 }
 
-fn play(scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Staged {
-    let staged = stage(0, scenario, script).unwrap();
-    for path in ["uninvited-bid-dropped", "suspended-bid-dropped"] {
-        assert!(
-            staged.took(path) > 0,
-            "{path:?} is not among {:#?}",
-            staged.passed.paths
-        );
+/// Networks and suspensions are drawn by lot, so one run may bar too little. This plays one seed after another, and
+/// each must keep every promise, until together they have taken both kinds of bar and all these paths.
+fn play(scenario: Scenario, paths: &[&str], script: impl AsyncFn(&Cluster)) {
+    let mut untaken = [&["uninvited-bid-dropped", "suspended-bid-dropped"], paths].concat();
+    for seed in 0..12 {
+        let staged = stage(seed, scenario.clone(), &script).unwrap();
+        untaken.retain(|path| staged.took(path) == 0);
+        if untaken.is_empty() {
+            return;
+        }
     }
-    staged
+    panic!("no run has taken {untaken:?}");
 }
 
 #[test]
 fn no_bid_counts_that_is_uninvited_or_suspended_and_a_limit_for_the_round_always_does() {
     for shards in [1, 3] {
-        let staged = play(market(shards), async |_| {});
-        assert!(staged.took("group-input-went-to-hidden-auction") > 0);
+        let paths = ["group-input-went-to-hidden-auction"];
+        play(market(shards), &paths, async |_| {});
     }
 }
 
@@ -49,19 +51,17 @@ fn two_operators_that_lie_about_who_may_bid_change_nothing() {
             .cheats
             .insert(OperatorId(operator), vec![Cheat::FalseBars]);
     }
-    let staged = play(scenario, async |_| {});
-    for misdeed in [
-        "lied about who may bid",
-        "submitted an old change of who may bid",
-    ] {
-        assert!(staged.took(&format!("cheated: {misdeed}")) > 0);
-    }
+    let misdeeds = [
+        "cheated: lied about who may bid",
+        "cheated: submitted an old change of who may bid",
+    ];
+    play(scenario, &misdeeds, async |_| {});
 }
 
 /// A worker that restarts has the ledger from a snapshot, and may compute a window whose networks have changed since.
 #[test]
 fn workers_that_restart_again_and_again_bar_the_same_bids() {
-    play(market(1), async |cluster| {
+    play(market(1), &[], async |cluster| {
         for operator in (0..7).map(OperatorId) {
             cluster.world.sleep(Duration::from_millis(3_100)).await;
             let worker = Some(0);

@@ -89,9 +89,10 @@ impl Board {
     }
 
     fn audit(&self) -> Json {
-        name_auditor(self.market.run("bidder cluster/bidders/carrier-0 audit"), |it| {
-            self.market.admin(it)
-        });
+        name_auditor(
+            self.market.run("bidder cluster/bidders/carrier-0 audit"),
+            |it| self.market.admin(it),
+        );
         self.market
             .run("bidder cluster/bidders/carrier-0 audit")
             .succeeds()
@@ -121,7 +122,10 @@ fn a_load_is_offered_to_a_network_alone_and_a_rivals_limit_on_trucks_still_holds
     } = &board;
     let shipper = |words: &str| market.run(&format!("shipper Mill {words}"));
     let found = json!({"party": "carrier-100001", "company": "Acme", "carrier_number": "MC-0042"});
-    assert_eq!(lines(&shipper("find ac").succeeds()), std::slice::from_ref(&found));
+    assert_eq!(
+        lines(&shipper("find ac").succeeds()),
+        std::slice::from_ref(&found)
+    );
     board.write("loads.csv", LOADS);
     assert!(
         shipper("add loads.csv")
