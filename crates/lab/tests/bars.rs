@@ -23,10 +23,10 @@ fn market(shards: u16) -> Scenario {
 
 /// Networks and suspensions are drawn by lot, so one run may bar too little. This plays one seed after another, and
 /// each must keep every promise, until together they have taken both kinds of bar and all these paths.
-fn play(scenario: Scenario, paths: &[&str], script: impl AsyncFn(&Cluster)) {
+fn play(scenario: impl Fn() -> Scenario, paths: &[&str], script: impl AsyncFn(&Cluster)) {
     let mut untaken = [&["uninvited-bid-dropped", "suspended-bid-dropped"], paths].concat();
     for seed in 0..12 {
-        let staged = stage(seed, scenario.clone(), &script).unwrap();
+        let staged = stage(seed, scenario(), &script).unwrap();
         untaken.retain(|path| staged.took(path) == 0);
         if untaken.is_empty() {
             return;
@@ -39,18 +39,18 @@ fn play(scenario: Scenario, paths: &[&str], script: impl AsyncFn(&Cluster)) {
 fn no_bid_counts_that_is_uninvited_or_suspended_and_a_limit_for_the_round_always_does() {
     for shards in [1, 3] {
         let paths = ["group-input-went-to-hidden-auction"];
-        play(market(shards), &paths, async |_| {});
+        play(|| market(shards), &paths, async |_| {});
     }
 }
 
 #[test]
 fn two_operators_that_lie_about_who_may_bid_change_nothing() {
-    let mut scenario = market(2);
-    for operator in [0, 4] {
-        scenario
-            .cheats
-            .insert(OperatorId(operator), vec![Cheat::FalseBars]);
-    }
+    let scenario = || Scenario {
+        cheats: [0, 4]
+            .map(|it| (OperatorId(it), vec![Cheat::FalseBars]))
+            .into(),
+        ..market(2)
+    };
     let misdeeds = [
         "cheated: lied about who may bid",
         "cheated: submitted an old change of who may bid",
@@ -61,13 +61,17 @@ fn two_operators_that_lie_about_who_may_bid_change_nothing() {
 /// A worker that restarts has the ledger from a snapshot, and may compute a window whose networks have changed since.
 #[test]
 fn workers_that_restart_again_and_again_bar_the_same_bids() {
-    play(market(1), &[], async |cluster| {
-        for operator in (0..7).map(OperatorId) {
-            cluster.world.sleep(Duration::from_millis(3_100)).await;
-            let worker = Some(0);
-            cluster.boot(&Member::Node(Node { operator, worker }));
-        }
-    });
+    play(
+        || market(1),
+        &[],
+        async |cluster| {
+            for operator in (0..7).map(OperatorId) {
+                cluster.world.sleep(Duration::from_millis(3_100)).await;
+                let worker = Some(0);
+                cluster.boot(&Member::Node(Node { operator, worker }));
+            }
+        },
+    );
 }
 
 #[test]
