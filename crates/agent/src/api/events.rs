@@ -192,7 +192,7 @@ async fn put_webhook(
 /// Stop sending events
 ///
 /// For the owner only. The feed goes on.
-#[utoipa::path(delete, path = "/v1/webhook", responses((status = OK, description = "No more are sent")))]
+#[utoipa::path(delete, path = "/v1/webhook", responses((status = OK, description = "Null, as no more are sent", body = Option<WebhookStatus>)))]
 async fn remove_webhook(
     State(context): Shared,
     Extension(caller): Extension<Caller>,

@@ -106,6 +106,7 @@ pub fn specialise(openapi: &mut Value, program: &Description) {
 pub fn complete(openapi: &mut Value) {
     widen(openapi);
     describe_dry_runs(openapi);
+    describe_other_errors(openapi);
     put_choices_outermost(openapi);
     // Generators of clients take a tuple's length as a count, and not as the schema `false`.
     visit(openapi, &|part| {
@@ -114,6 +115,18 @@ pub fn complete(openapi: &mut Value) {
             part["minItems"] = length.into();
             part["maxItems"] = length.into();
             part.as_object_mut().map(|it| it.shift_remove("items"));
+        }
+    });
+}
+
+/// A generated client has nothing to give for a status that the description lacks.
+fn describe_other_errors(openapi: &mut Value) {
+    visit(&mut openapi["paths"], &|part| {
+        if part.get("operationId").is_some() {
+            part["responses"]["default"] = json!({
+                "description": "Any other error",
+                "content": {"application/json": {"schema": {"$ref": "#/components/schemas/Problem"}}},
+            });
         }
     });
 }

@@ -7,18 +7,20 @@ use bulkhead_host::{Runtime, Threads};
 use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
+    thread,
     time::Duration,
 };
 
 /// Bid from a web page, or from any program by plain HTTP
 ///
-/// Holds one bidder's key, and offers a page and a JSON API to its owner on this machine until
+/// Holds a bidder's key, and offers a page and a JSON API to its owner on this machine until
 /// Ctrl-C. Prints the address of the page, which is a file in HOME. A program connects to the socket
 /// HOME/agent.sock. The API is described there at /openapi.json.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// The bidder's folder, from `bulkhead bidder HOME init`
-    home: PathBuf,
+    /// The bidder's folder, from `bulkhead bidder HOME init`. Several share the process, each with its own socket and page
+    #[arg(required = true, value_name = "HOME")]
+    homes: Vec<PathBuf>,
     /// The port on 127.0.0.1 through which the page reaches the agent [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
@@ -68,54 +70,84 @@ impl Sharing {
     }
 }
 
-pub fn run(
-    Arguments {
-        home,
-        port,
-        all,
-        sharing,
-    }: Arguments,
-) -> Result<()> {
-    let remote = sharing.remote()?;
-    let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
-    let _lock =
-        home::hold_unless_served(&home, Duration::MAX)?.ok_or_else(|| files::in_use(&home))?;
-    home::with_present_key(&home, Duration::MAX, |config| {
-        serve(
-            config,
-            &home,
-            port.unwrap_or(0),
-            remote.clone(),
-            focus.clone(),
-        )
-    })
-}
-
-fn serve(
-    config: Config,
-    home: &Path,
+/// How each folder is served.
+struct Service {
+    threads: Threads,
     port: u16,
     remote: Option<Remote>,
     focus: Focus,
-) -> Result<()> {
-    let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
-    runtime.block_on(async {
-        let interruption = local::interruption()?;
-        let mut agent = Agent::open(runtime.host(home), config, home, port).await?;
-        if let Some(remote) = remote {
-            let site = agent.share(remote).await?;
-            eprintln!(
-                "Colleagues with a token can reach {}. Its certificate has the SHA-256 fingerprint {}.",
-                site.url, site.fingerprint
-            );
-        }
-        let address = agent.write_page()?;
-        // A program that has read the first address may be gone when a new key brings the next.
-        crate::print_line_and_go_on(format!("Open {address}"))?;
-        tokio::select! {
-            biased;
-            () = interruption => Ok(()),
-            Err(error) = agent.run(focus) => Err(error),
-        }
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments {
+        homes,
+        port,
+        all,
+        sharing,
+    } = arguments;
+    let remote = sharing.remote()?;
+    let service = |threads, port, remote| Service {
+        threads: Threads {
+            light: threads,
+            heavy: threads,
+        },
+        port,
+        remote,
+        focus: if all { Focus::EVERYTHING } else { Focus::OWN },
+    };
+    if let [home] = &homes[..] {
+        return service(2, port.unwrap_or(0), remote).hold(home);
+    }
+    ensure!(
+        port.is_none() && remote.is_none(),
+        "--port and --listen are for one folder; give that one an agent of its own"
+    );
+    let service = service(1, 0, None);
+    thread::scope(|scope| {
+        let hold = |home: &Path| {
+            let report = |error: &_| eprintln!("{}: {error:#}", home.display());
+            service.hold(home).inspect_err(report).is_ok()
+        };
+        let held = Vec::from_iter(homes.iter().map(|home| scope.spawn(move || hold(home))));
+        let failed = held
+            .into_iter()
+            .map(|it| it.join())
+            .filter(|it| !matches!(it, Ok(true)))
+            .count();
+        ensure!(failed == 0, "{failed} of the folders could not be served");
+        Ok(())
     })
+}
+
+impl Service {
+    fn hold(&self, home: &Path) -> Result<()> {
+        let _lock =
+            home::hold_unless_served(home, Duration::MAX)?.ok_or_else(|| files::in_use(home))?;
+        home::with_present_key(home, Duration::MAX, |config| self.serve(config, home))
+    }
+
+    fn serve(&self, config: Config, home: &Path) -> Result<()> {
+        // Its end stops every task of the folder, so none that has the old key can meet those of the next.
+        let runtime = Runtime::new(self.threads)?;
+        runtime.on_idle(super::worker::return_freed_memory);
+        runtime.block_on(async {
+            let interruption = local::interruption()?;
+            let mut agent = Agent::open(runtime.host(home), config, home, self.port).await?;
+            if let Some(remote) = self.remote.clone() {
+                let site = agent.share(remote).await?;
+                eprintln!(
+                    "Colleagues with a token can reach {}. Its certificate has the SHA-256 fingerprint {}.",
+                    site.url, site.fingerprint
+                );
+            }
+            let address = agent.write_page()?;
+            // A program that has read the first address may be gone when a new key brings the next.
+            crate::print_line_and_go_on(format!("Open {address}"))?;
+            tokio::select! {
+                biased;
+                () = interruption => Ok(()),
+                Err(error) = agent.run(self.focus.clone()) => Err(error),
+            }
+        })
+    }
 }
