@@ -68,8 +68,9 @@ class ADaysTrade(unittest.TestCase):
         self.shipper, self.winner, self.loser, self.member = (Agent(home, self.description) for home in homes)
 
     def test_every_request_works_in_the_client_and_is_answered_as_described(self):
-        # The generator takes no CSV. Those two requests take JSON too.
-        self.assertEqual(re.findall(r"WARNING.*\n\n(.*)", self.printed), ["Unsupported content type text/csv"] * 2)
+        # The generator takes no CSV. Those five requests take JSON too.
+        self.assertEqual(re.findall(r"WARNING.*\n\n(.*)", self.printed), ["Unsupported content type text/csv"] * 5)
+        self.keep_networks()
         self.post()
         self.admin("close", RULE)
         self.admin("close", RULE)
@@ -84,6 +85,16 @@ class ADaysTrade(unittest.TestCase):
         status = self.winner.client.get_httpx_client().get("/v1/status")
         with self.assertRaises(jsonschema.ValidationError):
             self.description.check(status.request, 200, "application/json", status.json() | {"latest_event": None})
+
+    def keep_networks(self):
+        ask = self.shipper.ask
+        [found] = ask("search_directory", search="Ort").parties
+        ask("set_network", "core", body=["carrier-0"])
+        self.assertEqual(ask("add_to_network", "core", body=[found.carrier_number]).size, 2)
+        ask("remove_from_network", "core", body=["carrier-0"])
+        self.assertEqual(ask("network", "core").parties, [found])
+        self.assertEqual([it.name for it in ask("list_networks")], ["core"])
+        self.assertEqual(ask("delete_network", "core"), [])
 
     def post(self):
         ask = self.shipper.ask

@@ -40,7 +40,8 @@ function showView(name) {
   if (name === "results") byId("news").hidden = true;
 }
 
-async function start(needed, colleague) {
+async function start(status) {
+  const { operators: { needed }, colleague } = status;
   program = await call("program");
   keepTo(program.deployment);
   await loadPreferences(program.deployment);
@@ -60,6 +61,9 @@ async function start(needed, colleague) {
     new Colleagues(byId("colleagues"), tabOf("colleagues")),
     new Successor(byId("successor"), tabOf("successor"), byId("offer"), program),
   ];
+  // On a phone the clock makes the header taller, which must not move the tabs under a finger.
+  showStatus(status);
+  showCountdown();
   document.querySelector("nav").hidden = false;
   document.querySelector("nav").onclick = ({ target }) => {
     const name = target.closest("button")?.dataset.view;
@@ -165,7 +169,7 @@ async function look() {
     if (program && status.deployment && status.deployment !== program.deployment) return location.reload();
     showStatus(status);
     const isWelcomed = status.window || status.last_round !== null;
-    if (isWelcomed) starting ??= start(status.operators.needed, status.colleague).catch(() => (starting = null));
+    if (isWelcomed) starting ??= start(status).catch(() => (starting = null));
     if (!isWelcomed && !program && status.latest_award > 0 && status.cluster === "unreachable") showStoredAwards();
     for (const view of views ?? (storedAwards ? [storedAwards] : [])) {
       view.keepUp?.(status);

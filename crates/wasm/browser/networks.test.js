@@ -14,6 +14,7 @@ test("a network is kept on one phone, and another is invited and then suspended"
     const phone = await (await exchange.openPhone(`${company}-profile`)).openTab();
     await addDevice(phone, code, "phone");
     await phone.button("Open the board").click();
+    await phone.see("#identity", company);
     return phone;
   };
   const acme = await join("Acme", "carrier");
