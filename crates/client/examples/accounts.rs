@@ -99,6 +99,7 @@ fn main() {
             let mut batch = vec![model.clone(); APPLICATIONS_IN_A_BATCH];
             for declaration in &mut batch {
                 declaration.record.recovery_key = rand::random();
+                declaration.record.profile.carrier_number = format!("MC-{}", rand::random::<u64>());
                 declaration.record.devices[0].key = rand::random();
                 declaration.record.keys[0].key = SecretKey::generate(random).public().to_bytes();
             }
