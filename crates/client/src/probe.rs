@@ -2,16 +2,18 @@
 //!
 //! A machine that loses power closes no connection, and forgets who was waiting for what. A bidder
 //! that only listens would never find out. But thousands of bidders wait at any time, so they must
-//! not all keep asking every operator. A waiting bidder therefore asks just one operator for its
-//! calendar every two seconds, each in turn. If that one does not answer, the bidder calls the roll
-//! of all operators, more and more rarely, until a quorum do. How long an operator has to answer follows
-//! the measured round trip. If it hears that a window which it waits for has closed, it asks again
-//! for the results. No more than that, since the operators are then at their busiest.
+//! not all keep asking every operator. A bidder therefore tests just one link every two seconds, each in
+//! turn. If that fails, it calls the roll of all operators, more and more rarely, until a quorum answer.
 //!
-//! A bidder that waits for nothing, or only for a close that is well ahead, asks less often still. It is back
-//! at the full pace before the closing rush begins. But the administrators may close sooner, and one that has
-//! a sheet in the round must then have its result in time. So it goes on writing to each link in turn, and
-//! asks for no answer. A machine that has come back resets the link, and the bidder then calls the roll.
+//! - A *probe* asks for the calendar. It is for a bidder that has something at stake: an answer is due, or
+//!   the close is near and it has a sheet in the round. How long an operator has to answer follows the measured
+//!   round trip. If it says that an awaited window has closed, the bidder asks again for the results.
+//! - Any other test is a TCP *keep-alive*, which costs the worker's process nothing. A machine that has come
+//!   back resets the link, and one that is silent is probed next. A browser cannot send those, and sends a frame
+//!   that has no answer.
+//!
+//! A bidder that has no sheet in the round tests less often while the close is well ahead. One that has a sheet
+//! keeps the pace, since the administrators may close sooner.
 //!
 //! A quorum may answer the roll and yet give too few receipts. So an operator that has to be sent a sheet again
 //! is asked for its calendar too, and counts as unresponsive if it is silent, whoever else answers.
@@ -43,7 +45,9 @@ use tokio::sync::Notify;
 const PROBE_PAUSES: RangeInclusive<Duration> = Duration::from_millis(1500)..=Duration::from_secs(2);
 /// A roll call is put on each new link anyway, and a link that is up loses next to nothing.
 const ROLL_CALL_PAUSES: RangeInclusive<Duration> = timing::HEARTBEAT..=Duration::from_secs(4);
-const IDLE_PROBE_PAUSE: Duration = Duration::from_secs(15);
+const IDLE_TEST_PAUSE: Duration = Duration::from_secs(15);
+/// A keep-alive shows nothing of a worker that hangs, nor of one behind a proxy.
+const PROBE_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// The operators that are silent while the bidder cannot do without them. Their
 /// [connections](crate::connection) are eager.
@@ -132,6 +136,12 @@ enum Test {
     RollCall,
 }
 
+/// The link that got the last keep-alive.
+enum Tested {
+    ByTcp(Sender),
+    ByFrame(Sender),
+}
+
 fn is_calendar(reply: &Reply) -> bool {
     matches!(reply, Reply::Calendar(_))
 }
@@ -170,39 +180,47 @@ impl Prober {
         let mut random = self.host.rng();
         let mut turn = random.random_range(0..self.committee.size());
         let mut last_probe = self.host.now();
-        // How many turns have passed since the last probe with a mere `KeepAlive`.
-        let mut unanswerable = 0;
-        let mut written: Option<Sender> = None;
+        let mut last_test = last_probe;
+        // How many `KeepAlive` frames have been sent since the last probe.
+        let mut frames = 0;
+        let mut tested: Option<Tested> = None;
         loop {
-            let is_reset = self
-                .pause(random.random_range(PROBE_PAUSES), written.take())
-                .await;
-            let test = if is_reset {
-                Test::RollCall
-            } else {
-                self.due_test(last_probe)
+            let pause = random.random_range(PROBE_PAUSES);
+            let test = match self.pause(pause, tested.take()).await {
+                Some(test) => test,
+                None => {
+                    let test = self.due_test(last_probe, last_test);
+                    turn += usize::from(test != Test::Nothing);
+                    test
+                }
             };
             if test == Test::Nothing {
                 continue;
             }
+            last_test = self.host.now();
             let reachable = self.rpc.reachable();
-            turn += 1;
             let mut open = None;
             if test != Test::RollCall && reachable.len() >= self.committee.quorum() {
                 let operator = reachable[turn % reachable.len()];
-                // TCP backs off on a link that was written to during an outage, and its reset may then come
-                // very late. So the last link that could tell us in time is asked for an answer.
-                unanswerable += 1;
-                if test == Test::KeepAlive && unanswerable < reachable.len() {
-                    written = self.rpc.link(operator);
-                    if let Some(link) = &written {
-                        link.send(codec::encode(&Request::KeepAlive));
+                if test == Test::KeepAlive
+                    && let Some(link) = self.rpc.link(operator)
+                {
+                    if link.send_keep_alive() {
+                        tested = Some(Tested::ByTcp(link));
+                        continue;
                     }
-                    continue;
+                    // TCP backs off on a link that was written to during an outage, and its reset may then come
+                    // very late. So the last link that could tell us in time is asked for an answer.
+                    frames += 1;
+                    if frames < reachable.len() && last_test.since(last_probe) < IDLE_TEST_PAUSE {
+                        link.send(codec::encode(&Request::KeepAlive));
+                        tested = Some(Tested::ByFrame(link));
+                        continue;
+                    }
                 }
                 open = self.probe(operator).await;
             }
-            unanswerable = 0;
+            frames = 0;
             last_probe = self.host.now();
             let open = match open {
                 Some(open) => open,
@@ -217,32 +235,45 @@ impl Prober {
         }
     }
 
-    /// True, and early, if the link that has just been written to ends.
-    async fn pause(&self, pause: Duration, written: Option<Sender>) -> bool {
-        let Some(link) = written else {
+    /// Gives the next test if the last one has failed. It ends early if that link does.
+    async fn pause(&self, pause: Duration, tested: Option<Tested>) -> Option<Test> {
+        let Some(Tested::ByTcp(link) | Tested::ByFrame(link)) = &tested else {
             self.host.sleep(pause).await;
-            return false;
+            return None;
         };
-        self.host
-            .timeout(pause, self.rpc.until_lost(&link))
-            .await
-            .is_some()
+        let lost = self.host.timeout(pause, self.rpc.until_lost(link)).await;
+        if lost.is_some() {
+            return Some(Test::RollCall);
+        }
+        let is_silent = matches!(tested, Some(Tested::ByTcp(_))) && !link.is_acknowledged();
+        is_silent.then_some(Test::Probe)
     }
 
-    fn due_test(&self, last_probe: Instant) -> Test {
+    fn due_test(&self, last_probe: Instant, last_test: Instant) -> Test {
         let is_watched = self.unresponsive.is_watched.swap(false, Relaxed);
-        let is_due = self.host.now().since(last_probe) >= IDLE_PROBE_PAUSE;
+        let is_due = self.host.now().since(last_probe) >= PROBE_PAUSE_MAX;
         if is_due || is_watched || self.rpc.expects_answers() {
             return Test::Probe;
         }
-        let Some(awaited) = self.rpc.first_awaited() else {
-            return Test::Nothing;
-        };
-        let horizon = self.subscription.clock.now(&self.host) + timing::NEAR_CLOSE;
-        let is_near_close = !self.subscription.stays_open_until(awaited, horizon);
-        if is_near_close {
+        match self.rpc.first_awaited().map(|it| self.test_before(it)) {
+            Some(test) if test != Test::Nothing => test,
+            _ if self.host.now().since(last_test) >= IDLE_TEST_PAUSE => Test::KeepAlive,
+            _ => Test::Nothing,
+        }
+    }
+
+    /// What each turn calls for while we wait for this window to close.
+    fn test_before(&self, awaited: Window) -> Test {
+        let subscription = &self.subscription;
+        let now = subscription.clock.now(&self.host);
+        let is_near_close = !subscription.stays_open_until(awaited, now + timing::NEAR_CLOSE);
+        let clearing = subscription.clearing_span(awaited);
+        let is_clearing = clearing.is_some_and(|span| span.contains(&now));
+        let could_be_overdue = !is_clearing && !subscription.stays_open_until(awaited, now);
+        let has_bid = subscription.has_bid_since(awaited.round);
+        if could_be_overdue || (has_bid && is_near_close) {
             Test::Probe
-        } else if self.subscription.has_bid_since(awaited.round) {
+        } else if has_bid || is_near_close {
             Test::KeepAlive
         } else {
             Test::Nothing

@@ -2,7 +2,7 @@
 
 use crate::{
     Charge, Host,
-    backend::{Acknowledged, Writer},
+    backend::{Tcp, Writer},
     link_budget::Share,
 };
 use bytes::Bytes;
@@ -44,7 +44,7 @@ struct Outbox {
     share: OnceLock<Arc<Share>>,
     /// The link's place in a [`LinkSet`](crate::LinkSet), if it has one.
     at_close: AtomicWaker,
-    acknowledged: OnceLock<Acknowledged>,
+    tcp: OnceLock<Box<dyn Tcp>>,
 }
 
 /// The work of the task that writes. A sender may do some of it, and so spare that task a wake-up.
@@ -162,11 +162,18 @@ impl Sender {
     /// however busy the peer is, so this tells a slow peer from one that is gone, and costs it nothing.
     /// False if that is not known, as in a browser or on a link that the peer has dialled.
     pub fn is_acknowledged(&self) -> bool {
-        self.0.acknowledged.get().is_some_and(|ask| ask())
+        self.0.tcp.get().is_some_and(|tcp| tcp.is_acknowledged())
     }
 
-    pub(crate) fn set_acknowledged(&self, acknowledged: Acknowledged) {
-        self.0.acknowledged.set(acknowledged).ok();
+    /// Sends one TCP keep-alive, of which the peer's process never hears. A machine that has forgotten the link
+    /// resets it, and one that is gone leaves it [unacknowledged](Self::is_acknowledged). Unlike a frame, it does not
+    /// make TCP back off. False if none can be sent: wherever acknowledgements are not known.
+    pub fn send_keep_alive(&self) -> bool {
+        self.0.tcp.get().is_some_and(|tcp| tcp.send_keep_alive())
+    }
+
+    pub(crate) fn set_tcp(&self, tcp: Box<dyn Tcp>) {
+        self.0.tcp.set(tcp).ok();
     }
 
     /// Takes no more frames. Those already queued are still written, if the peer is quick about it.

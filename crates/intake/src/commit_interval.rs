@@ -23,10 +23,10 @@ pub enum CommitInterval {
 }
 
 impl CommitInterval {
-    /// How long a sheet may wait for others.
+    /// How long a sheet may wait for others. With the longest, a receipt takes under 200 ms where a hop takes 30.
     pub fn interval(self) -> Duration {
         match self {
-            Self::Calm => Duration::from_millis(250),
+            Self::Calm => Duration::from_millis(80),
             Self::Brisk => Duration::from_millis(50),
             Self::Prompt => Duration::ZERO,
         }
@@ -36,7 +36,10 @@ impl CommitInterval {
     /// whole tick later. That is two intervals at least, or we would fetch sheets that are waiting
     /// in our own queue.
     pub fn tick(self) -> Duration {
-        timing::INTAKE_TICK.max(2 * self.interval())
+        match self {
+            Self::Calm => 6 * self.interval(),
+            Self::Brisk | Self::Prompt => timing::INTAKE_TICK.max(2 * self.interval()),
+        }
     }
 }
 

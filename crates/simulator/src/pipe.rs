@@ -2,7 +2,7 @@
 
 use crate::{LinkConditions, executor::Timer, network::Port};
 use bulkhead_host::LinkKind;
-use bulkhead_host::backend::{Acknowledged, Attempt, Connection, Reader, Writer};
+use bulkhead_host::backend::{Attempt, Connection, Reader, Tcp, Writer};
 use bulkhead_primitives::PublicKey;
 use bytes::Bytes;
 use futures::{FutureExt, task::AtomicWaker};
@@ -67,26 +67,26 @@ pub fn pair(
     b: (&Port, &PublicKey),
     kind: LinkKind,
 ) -> (Connection, Connection) {
-    let end = |port: &Port,
-               (far, peer): (&Port, &PublicKey),
-               inward: &Arc<Pipe>,
-               outward: &Arc<Pipe>| Connection {
-        peer: peer.clone(),
-        kind,
-        reader: Box::new(Inward {
-            port: port.clone(),
-            pipe: inward.clone(),
-            back: outward.clone(),
-            timer: None,
-            last_arrival: None,
-        }),
-        writer: Box::new(Outward {
+    let end = |port: &Port, (far, peer): (&Port, &PublicKey), inward: &Arc<Pipe>, outward: &Arc<Pipe>| {
+        let route = Route {
             port: port.clone(),
             far: far.clone(),
             pipe: outward.clone(),
             back: inward.clone(),
             resets: port.wires.resets_between(&port.machine, &far.machine),
-        }),
+        };
+        Connection {
+            peer: peer.clone(),
+            kind,
+            reader: Box::new(Inward {
+                port: port.clone(),
+                pipe: inward.clone(),
+                back: route.clone(),
+                timer: None,
+                last_arrival: None,
+            }),
+            writer: Box::new(Outward(route)),
+        }
     };
     let there = Arc::default();
     let back = Arc::default();
@@ -96,7 +96,7 @@ pub fn pair(
 struct Inward {
     port: Port,
     pipe: Arc<Pipe>,
-    back: Arc<Pipe>,
+    back: Route,
     timer: Option<Timer>,
     /// Of the frame that was read last.
     last_arrival: Option<Duration>,
@@ -108,12 +108,8 @@ impl Reader for Inward {
         now.saturating_sub(self.last_arrival.unwrap_or(now))
     }
 
-    fn acknowledged(&self) -> Option<Acknowledged> {
-        let back = self.back.clone();
-        Some(Box::new(move || {
-            let flow = back.flow.lock();
-            !flow.is_stuck && !flow.is_overdue
-        }))
+    fn tcp(&self) -> Option<Box<dyn Tcp>> {
+        Some(Box::new(self.back.clone()))
     }
 
     /// Connections share a line packet by packet, so each frame that waits for it comes in evenly.
@@ -173,7 +169,11 @@ impl Drop for Inward {
     }
 }
 
-struct Outward {
+struct Outward(Route);
+
+/// The way from one end to the other.
+#[derive(Clone)]
+struct Route {
     port: Port,
     far: Port,
     pipe: Arc<Pipe>,
@@ -182,7 +182,45 @@ struct Outward {
     resets: u32,
 }
 
-impl Outward {
+impl Tcp for Route {
+    fn is_acknowledged(&self) -> bool {
+        let flow = self.pipe.flow.lock();
+        !flow.is_stuck && !flow.is_overdue
+    }
+
+    fn send_keep_alive(&self) -> bool {
+        let Port { wires, machine, .. } = &self.port;
+        let executor = &wires.executor;
+        let weather = wires.weather_of(machine);
+        let far = &self.far.machine;
+        let is_cut = wires.is_cut(machine, far) || wires.is_cut(far, machine);
+        let lost = is_cut || executor.chance(weather.loss);
+        // While TCP resends, it sends none.
+        if self.pipe.flow.lock().is_stuck {
+            return true;
+        }
+        if !lost && (self.is_disowned() || self.is_reset()) {
+            let round_trip = 2 * (wires.distance(machine, far) + executor.span_in(&weather.delay));
+            self.pipe.end_at(executor.elapsed() + round_trip);
+            self.back.end_by(executor.elapsed() + round_trip);
+        } else {
+            self.pipe.flow.lock().is_overdue = lost || self.far.process.vanished.load(Relaxed);
+        }
+        true
+    }
+}
+
+impl Route {
+    /// A machine that has come back answers the first packet of an old connection with a reset.
+    fn is_disowned(&self) -> bool {
+        !self.far.process.is_alive() && self.far.wires.is_listening(&self.far.machine)
+    }
+
+    fn is_reset(&self) -> bool {
+        let wires = &self.port.wires;
+        wires.resets_between(&self.port.machine, &self.far.machine) != self.resets
+    }
+
     fn send(&self, frame: Bytes, weather: &LinkConditions, cut: bool) -> io::Result<()> {
         let executor = &self.port.wires.executor;
         executor.note(&frame);
@@ -194,9 +232,7 @@ impl Outward {
             .wires
             .distance(&self.port.machine, &self.far.machine);
         let arrival = executor.elapsed() + distance + executor.span_in(&weather.delay);
-        // A machine that has come back answers the first frame of an old connection with a reset.
-        let is_disowned =
-            !lost && !self.far.process.is_alive() && self.far.wires.is_listening(&self.far.machine);
+        let is_disowned = !lost && self.is_disowned();
         // TCP at its worst: it backs off so far that no resent packet meets the machine when it is
         // back.
         if flow.is_stuck || (self.far.process.vanished.load(Relaxed) && !is_disowned) {
@@ -205,13 +241,8 @@ impl Outward {
             self.back.end_at(executor.elapsed() + RESEND_TIME);
             return Ok(());
         }
-        let resets = self
-            .port
-            .wires
-            .resets_between(&self.port.machine, &self.far.machine);
-        let is_reset = resets != self.resets;
         if flow.end.is_some()
-            || is_reset
+            || self.is_reset()
             || is_disowned
             || (lost && first)
             || executor.chance(weather.reset)
@@ -255,23 +286,24 @@ impl Outward {
 
 impl Writer for Outward {
     fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()> {
+        let Self(route) = self;
         Box::pin(async move {
             poll_fn(|context| {
-                self.pipe.writer.register(context.waker());
-                if self.pipe.flow.lock().bytes > UNREAD_BYTES_MAX {
+                route.pipe.writer.register(context.waker());
+                if route.pipe.flow.lock().bytes > UNREAD_BYTES_MAX {
                     Poll::Pending
                 } else {
                     Poll::Ready(())
                 }
             })
             .await;
-            let Port { wires, machine, .. } = &self.port;
+            let Port { wires, machine, .. } = &route.port;
             let weather = wires.weather_of(machine);
-            let cut = wires.is_cut(machine, &self.far.machine);
+            let cut = wires.is_cut(machine, &route.far.machine);
             let outcome = frames
                 .into_iter()
-                .try_for_each(|frame| self.send(frame, &weather, cut));
-            self.pipe.reader.wake();
+                .try_for_each(|frame| route.send(frame, &weather, cut));
+            route.pipe.reader.wake();
             outcome
         })
     }
@@ -279,11 +311,12 @@ impl Writer for Outward {
 
 impl Drop for Outward {
     fn drop(&mut self) {
+        let Self(route) = self;
         let Port {
             wires,
             machine,
             process,
-        } = &self.port;
+        } = &route.port;
         if process.vanished.load(Relaxed) {
             return;
         }
@@ -294,9 +327,9 @@ impl Drop for Outward {
         } else {
             wires.weather_of(machine).delay
         };
-        let latest = self.pipe.flow.lock().latest.unwrap_or_default();
-        let distance = wires.distance(machine, &self.far.machine);
+        let latest = route.pipe.flow.lock().latest.unwrap_or_default();
+        let distance = wires.distance(machine, &route.far.machine);
         let arrival = executor.elapsed() + distance + executor.span_in(&delay);
-        self.pipe.end_at(latest.max(arrival));
+        route.pipe.end_at(latest.max(arrival));
     }
 }

@@ -20,7 +20,7 @@
 use bulkhead_host::{
     Host, LinkKind, LinkReport,
     backend::{
-        Acceptor, Acknowledged, Attempt, Backends, Connection, Network, Poller, Reader, Writer,
+        Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Tcp, Writer,
     },
 };
 use bulkhead_primitives::{PublicKey, SecretKey};
@@ -205,8 +205,8 @@ where
         self.reader.least_age()
     }
 
-    fn acknowledged(&self) -> Option<Acknowledged> {
-        self.reader.acknowledged()
+    fn tcp(&self) -> Option<Box<dyn Tcp>> {
+        self.reader.tcp()
     }
 
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {

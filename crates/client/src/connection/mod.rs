@@ -55,6 +55,8 @@ const LARGE_NEWS_BYTES: usize = 256 << 10;
 const SILENCE: Duration = Duration::from_secs(4);
 /// One that owes nothing is left alone for so many silences. Thousands of bidders may share it.
 const IDLE_SILENCES: u32 = 12;
+/// Or for so many, while its machine acknowledges our keep-alives.
+const ACKNOWLEDGED_IDLE_SILENCES: u32 = 75;
 /// After so many silences in a row that are not idle, it is given up for the next.
 const SILENCES_MAX: u32 = 3;
 /// An operator that has long been away is dialled this rarely, while the others serve.
@@ -284,7 +286,9 @@ impl Connection {
                         continue;
                     }
                     let owes_nothing = heard_at_business == self.rpc.business();
-                    if owes_nothing && idle < IDLE_SILENCES {
+                    let may_idle = idle < IDLE_SILENCES
+                        || (idle < ACKNOWLEDGED_IDLE_SILENCES && link.sender.is_acknowledged());
+                    if owes_nothing && may_idle {
                         idle += 1;
                     } else {
                         link.sender.send(codec::encode(&Request::Calendar));

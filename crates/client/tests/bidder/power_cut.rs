@@ -1,20 +1,52 @@
 //! Every operator loses power, and no connection is closed.
 
 use crate::{A_WHILE, exchange::*, set_reserves, test, won};
-use bulkhead_client::{Fate, Focus};
+use bulkhead_client::{Client, Fate, Focus};
+use bulkhead_host::{
+    Host,
+    backend::{Connection, Reader},
+};
 use bulkhead_protocol::{
     admin::Phase,
     bidder::Reply,
     motion::{Change, Schedule},
 };
-use bulkhead_simulator::Simulation;
+use bulkhead_simulator::{
+    Simulation,
+    tap::{self, Dial, Tap},
+};
+use bytes::Bytes;
 use std::{
+    io,
+    task::{Context, Poll},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
+
+/// Its links show no acknowledgements, and send no keep-alives of TCP's.
+pub fn as_in_a_browser(host: &Host) -> Host {
+    struct Browser;
+    struct FramesOnly(Box<dyn Reader>);
+
+    impl Tap for Browser {
+        async fn dial(&self, dial: Dial<'_>) -> io::Result<Connection> {
+            let mut connection = dial.connect().await?;
+            connection.reader = Box::new(FramesOnly(connection.reader));
+            Ok(connection)
+        }
+    }
+
+    impl Reader for FramesOnly {
+        fn poll_read(&mut self, context: &mut Context, max: usize) -> Poll<io::Result<Bytes>> {
+            self.0.poll_read(context, max)
+        }
+    }
+
+    tap::install(host, Browser)
+}
 
 /// How long after the first operator had the result a bidder has it, which waited through the
 /// outage.
@@ -135,6 +167,15 @@ fn a_bidder_that_only_waits_costs_each_operator_one_small_answer_in_ten_seconds(
 
 #[test]
 fn an_idle_bidder_notices_a_silent_power_cut_within_twenty_seconds() {
+    assert_an_idle_bidder_notices(Host::clone);
+}
+
+#[test]
+fn so_does_one_in_a_browser() {
+    assert_an_idle_bidder_notices(as_in_a_browser);
+}
+
+fn assert_an_idle_bidder_notices(wrap: fn(&Host) -> Host) {
     for idle in [60, 75, 90, 105].map(Duration::from_secs) {
         test(async |exchange| {
             let period = Duration::from_secs(600);
@@ -149,7 +190,8 @@ fn an_idle_bidder_notices_a_silent_power_cut_within_twenty_seconds() {
                 schedule,
             };
             exchange.admin.change(change).await.unwrap();
-            let carrier = exchange.client(CARRIER).await;
+            let host = wrap(&exchange.machine(CARRIER).boot());
+            let carrier = Client::start(host, exchange.config(CARRIER)).await.unwrap();
             exchange.world.sleep(idle).await;
             assert_eq!(carrier.reachable().len(), 7);
             for operator in 0..7 {

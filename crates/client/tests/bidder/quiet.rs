@@ -1,7 +1,8 @@
 //! A bidder that speaks seldom, and still misses nothing.
 
-use crate::{exchange::*, test, test_with};
+use crate::{exchange::*, power_cut::as_in_a_browser, test, test_with};
 use bulkhead_client::{Client, Fate, Focus};
+use bulkhead_host::Host;
 use bulkhead_primitives::{Time, Window, codec};
 use bulkhead_protocol::{
     admin::Phase,
@@ -96,7 +97,7 @@ fn a_new_schedule_and_a_retirement_come_unasked() {
 }
 
 #[test]
-fn far_from_the_close_an_idle_bidder_gets_one_answer_in_five_seconds_from_all_operators_together() {
+fn far_from_the_close_an_idle_bidder_gets_one_answer_in_a_minute_from_all_operators_together() {
     test(|exchange| async move {
         start_clock(&exchange).await;
         let (heard, lie) = recording();
@@ -111,30 +112,51 @@ fn far_from_the_close_an_idle_bidder_gets_one_answer_in_five_seconds_from_all_op
             biased;
             _ = carrier.results(WINDOW, &Focus::OWN) => panic!("the window has not closed"),
             () = hear_of_round(&carrier, 1) => panic!("the window has not closed"),
-            answers = counting => assert!(answers <= 30, "{answers} answers"),
+            answers = counting => assert!(answers <= 3, "{answers} answers"),
         }
     });
 }
 
-/// At the full pace, its probes alone would bring 75 at least.
 #[test]
-fn far_from_the_close_a_bidder_with_a_bid_gets_one_answer_in_four_seconds() {
+fn far_from_the_close_a_bidder_with_a_bid_sends_one_request_in_a_minute() {
     test(|exchange| async move {
         start_clock(&exchange).await;
-        let (heard, lie) = recording();
-        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        let host = exchange.machine(CARRIER).boot();
+        let carrier = Client::start(host.clone(), exchange.config(CARRIER))
+            .await
+            .unwrap();
         assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
         let counting = async {
             exchange.world.sleep(Duration::from_secs(10)).await;
-            heard.lock().clear();
+            let before = host.sent_bytes();
             exchange.world.sleep(Duration::from_secs(150)).await;
-            heard.lock().len()
+            host.sent_bytes() - before
         };
         tokio::select! {
             biased;
             _ = carrier.results(WINDOW, &Focus::OWN) => panic!("the window has not closed"),
-            answers = counting => assert!(answers <= 37, "{answers} answers"),
+            // No request is shorter than a byte.
+            bytes = counting => assert!(bytes <= 3, "{bytes} bytes"),
         }
+    });
+}
+
+#[test]
+fn a_bidder_without_a_bid_does_not_probe_near_the_close() {
+    test(|exchange| async move {
+        let close = start_clock(&exchange).await;
+        let (heard, lie) = recording();
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        let counting = async {
+            let world = &exchange.world;
+            let span = Duration::from_secs(29);
+            world.sleep(close.since(world.now() + span)).await;
+            heard.lock().clear();
+            world.sleep(span).await;
+            heard.lock().len()
+        };
+        let (answers, ()) = futures::join!(counting, hear_of_round(&carrier, 1));
+        assert!(answers <= 1, "{answers} answers");
     });
 }
 
@@ -195,11 +217,21 @@ fn a_subscription_that_died_in_silence_is_back_before_the_next_round() {
 
 #[test]
 fn a_bidder_with_a_bid_hears_at_once_of_an_early_close_after_a_silent_power_cut() {
+    assert_an_early_close_is_heard_of(Host::clone);
+}
+
+#[test]
+fn so_does_one_in_a_browser() {
+    assert_an_early_close_is_heard_of(as_in_a_browser);
+}
+
+fn assert_an_early_close_is_heard_of(wrap: fn(&Host) -> Host) {
     for waited in [20, 25, 30] {
         test(|mut exchange| async move {
             let world = exchange.world.clone();
             start_clock(&exchange).await;
-            let carrier = exchange.client(CARRIER).await;
+            let host = wrap(&exchange.machine(CARRIER).boot());
+            let carrier = Client::start(host, exchange.config(CARRIER)).await.unwrap();
             assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
             let waiting = async {
                 carrier.results(WINDOW, &Focus::OWN).await.unwrap();

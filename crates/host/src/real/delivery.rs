@@ -222,7 +222,7 @@ mod tests {
     }
 
     /// From now on the kernel drops every packet for this socket, as a partition would.
-    fn cut_off(stream: &TcpStream) {
+    fn cut_off(stream: &impl std::os::fd::AsFd) {
         const RETURN_CONSTANT: u16 = 0x06;
         let keep_no_byte = [SockFilter::new(RETURN_CONSTANT, 0, 0, 0)];
         let socket = SockRef::from(stream);
@@ -256,6 +256,40 @@ mod tests {
         SockRef::from(&theirs).detach_filter().expect("a filter");
         ours.write_u8(7).await.expect("the connection lives");
         assert_eq!(theirs.read_u8().await.expect("a byte"), 7);
+    }
+
+    #[tokio::test]
+    async fn a_keep_alive_brings_no_data_and_finds_a_peer_that_is_cut_off_or_has_forgotten_us() {
+        let mut our_end = None;
+        let (mut ours, theirs) = connection(|it| our_end = it.try_clone().ok()).await;
+        let our_end = our_end.expect("a descriptor");
+        let socket = ours.0.clone();
+        let keep_alive_until = async |is_done: &dyn Fn() -> bool| {
+            while !is_done() {
+                assert!(socket.clone().send_keep_alive());
+                sleep(Duration::from_millis(300)).await;
+            }
+        };
+        let testing = async {
+            cut_off(&theirs);
+            keep_alive_until(&|| !socket.is_acknowledged()).await;
+            SockRef::from(&theirs).detach_filter().expect("a filter");
+            keep_alive_until(&|| socket.is_acknowledged()).await;
+            assert!(theirs.try_read(&mut [0]).is_err());
+
+            // We do not get the reset with which it closes.
+            cut_off(&our_end);
+            let linger = SockRef::from(&theirs).set_linger(Some(Duration::ZERO));
+            linger.expect("the option");
+            drop(theirs);
+            sleep(Duration::from_millis(300)).await;
+            our_end.detach_filter().expect("a filter");
+            keep_alive_until(&|| socket.has_ended()).await;
+            assert!(ours.read_u8().await.is_err());
+        };
+        // Unasked, the kernel would send its first after a minute.
+        let tested = timeout(Duration::from_secs(50), testing).await;
+        assert!(tested.is_ok(), "no keep-alive was sent");
     }
 
     #[tokio::test]

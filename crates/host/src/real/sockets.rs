@@ -14,6 +14,7 @@
 
 use super::{
     delivery::{self, Delivery},
+    keep_alive,
     poller::{Poller, Watch},
     websocket::Framing,
 };
@@ -453,6 +454,23 @@ impl Socket {
     /// See [`Sender::is_acknowledged`](crate::Sender::is_acknowledged).
     pub fn is_acknowledged(&self) -> bool {
         (self.stream.read().as_ref()).is_some_and(|it| delivery::is_acknowledged(it.fd.get_ref()))
+    }
+
+    /// See [`Sender::send_keep_alive`](crate::Sender::send_keep_alive).
+    pub fn send_keep_alive(self: Arc<Self>) -> bool {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
+            return false;
+        };
+        if !(self.stream.read().as_ref()).is_some_and(|it| keep_alive::hurry(it.fd.get_ref())) {
+            return false;
+        }
+        runtime.spawn(async move {
+            tokio::time::sleep(keep_alive::HURRY_TIME).await;
+            if let Some(stream) = &*self.stream.read() {
+                keep_alive::set_usual(stream.fd.get_ref().into()).ok();
+            }
+        });
+        true
     }
 
     /// No data has come for at least so long.

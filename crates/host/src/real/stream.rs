@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     LinkKind,
-    backend::{Acknowledged, Attempt, Connection, Poller, Reader, Writer},
+    backend::{Attempt, Connection, Poller, Reader, Tcp, Writer},
     wire::{
         frames::{DETOUR_MARK, Frames, MOVE_MARK, length_prefix},
         tls,
@@ -189,13 +189,10 @@ impl Reader for Inward {
         self.socket.silence()
     }
 
-    fn acknowledged(&self) -> Option<Acknowledged> {
-        let socket = Arc::downgrade(&self.socket);
-        let upgrade = Arc::downgrade(&self.upgrade);
-        Some(Box::new(move || {
-            // After the move nothing is sent on TCP, so nothing there could be overdue.
-            upgrade.upgrade().is_some_and(|it| !it.has_moved())
-                && socket.upgrade().is_some_and(|it| it.is_acknowledged())
+    fn tcp(&self) -> Option<Box<dyn Tcp>> {
+        Some(Box::new(WeakSocket {
+            socket: Arc::downgrade(&self.socket),
+            upgrade: Arc::downgrade(&self.upgrade),
         }))
     }
 
@@ -250,6 +247,29 @@ impl Reader for Inward {
                 )))?;
             }
         }
+    }
+}
+
+struct WeakSocket {
+    socket: Weak<Socket>,
+    upgrade: Weak<Upgrade>,
+}
+
+impl WeakSocket {
+    /// After the move to QUIC nothing is sent on TCP, so that says nothing of the link.
+    fn in_use(&self) -> Option<Arc<Socket>> {
+        self.upgrade.upgrade().filter(|it| !it.has_moved())?;
+        self.socket.upgrade()
+    }
+}
+
+impl Tcp for WeakSocket {
+    fn is_acknowledged(&self) -> bool {
+        self.in_use().is_some_and(|it| it.is_acknowledged())
+    }
+
+    fn send_keep_alive(&self) -> bool {
+        self.in_use().is_some_and(Socket::send_keep_alive)
     }
 }
 

@@ -7,7 +7,7 @@
 use super::fault::Group;
 use bulkhead_host::{
     Host, LinkKind,
-    backend::{Acknowledged, Attempt, Connection, Poller, Reader, Writer},
+    backend::{Attempt, Connection, Poller, Reader, Tcp, Writer},
 };
 use bulkhead_primitives::{OperatorId, PublicKey};
 use bulkhead_simulator::tap::{self, Dial, Tap};
@@ -103,6 +103,7 @@ impl Wired {
             operator,
             cuts_before: self.grid.0.lock().cuts[operator.index()],
             is_resending: AtomicBool::new(false),
+            has_lost_keep_alive: AtomicBool::new(false),
             is_reset: AtomicBool::new(false),
             reader: AtomicWaker::new(),
         });
@@ -148,6 +149,7 @@ struct Socket {
     cuts_before: u32,
     is_reset: AtomicBool,
     is_resending: AtomicBool,
+    has_lost_keep_alive: AtomicBool,
     reader: AtomicWaker,
 }
 
@@ -166,10 +168,44 @@ impl Socket {
                 .grid
                 .reaches(&socket.host, socket.operator, FIRST_RESEND, RESEND_TIME_MAX)
                 .await;
-            socket.is_reset.store(true, Relaxed);
-            socket.reader.wake();
+            socket.reset();
         };
         self.host.spawn(sending).detach();
+    }
+
+    fn reset(&self) {
+        self.is_reset.store(true, Relaxed);
+        self.reader.wake();
+    }
+}
+
+struct WatchedTcp {
+    socket: Arc<Socket>,
+    real: Box<dyn Tcp>,
+}
+
+impl Tcp for WatchedTcp {
+    fn is_acknowledged(&self) -> bool {
+        let socket = &self.socket;
+        if !socket.is_dead() {
+            return self.real.is_acknowledged();
+        }
+        !socket.is_resending.load(Relaxed) && !socket.has_lost_keep_alive.load(Relaxed)
+    }
+
+    fn send_keep_alive(&self) -> bool {
+        let socket = &self.socket;
+        if !socket.is_dead() {
+            return self.real.send_keep_alive();
+        }
+        let is_dark = socket.grid.0.lock().dark.contains(socket.operator);
+        // While TCP resends, it sends none.
+        if is_dark || socket.is_resending.load(Relaxed) {
+            socket.has_lost_keep_alive.store(true, Relaxed);
+        } else {
+            socket.reset();
+        }
+        true
     }
 }
 
@@ -180,15 +216,10 @@ struct Inward {
 }
 
 impl Reader for Inward {
-    fn acknowledged(&self) -> Option<Acknowledged> {
-        let really = self.reader.acknowledged()?;
-        let socket = self.socket.clone();
-        Some(Box::new(move || {
-            if socket.is_dead() {
-                !socket.is_resending.load(Relaxed)
-            } else {
-                really()
-            }
+    fn tcp(&self) -> Option<Box<dyn Tcp>> {
+        Some(Box::new(WatchedTcp {
+            socket: self.socket.clone(),
+            real: self.reader.tcp()?,
         }))
     }
 

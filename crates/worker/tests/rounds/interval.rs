@@ -5,6 +5,7 @@ use crate::{
     gateway::Caller,
     trial::{Site, Trial},
 };
+use bulkhead_intake::CommitInterval;
 use bulkhead_primitives::{Party, Time, Window};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
@@ -80,13 +81,20 @@ async fn trickle(site: &Site, crowd: &mut [Vec<Caller<'_>>], version: u64) -> (u
     (signatures.len(), longest)
 }
 
+async fn until_just_after_a_beat(site: &Site) {
+    let until_beat = site.world.now().until_beat(CommitInterval::Calm.interval());
+    site.world
+        .sleep(until_beat + Duration::from_millis(10))
+        .await;
+}
+
 /// Two peers get the sheets first, so operator 0 waits for nothing but its own interval.
 #[test]
 fn the_interval_shrinks_towards_the_close() {
     long_round().run(30, async |site| {
         let mut crowd = crowd(site, CROWD, 3).await;
         let peers: Vec<_> = crowd.iter_mut().flat_map(|it| it.split_off(1)).collect();
-        let phases = [(CALM_MS, 3, 350), (-20_000, 7, 100), (-700, 20, 30)];
+        let phases = [(CALM_MS, 5, 150), (-20_000, 7, 100), (-700, 20, 30)];
         for (version, (millis, signatures_max, wait_max_ms)) in (1..).zip(phases) {
             site.at(0, millis - 1000).await;
             for caller in &peers {
@@ -105,7 +113,7 @@ fn the_wait_for_sightings_at_most_doubles_the_commits() {
     long_round().run(30, async |site| {
         let mut crowd = crowd_at_one_operator(site, CROWD).await;
         // A group gets its receipts in two parts if the peers' intervals end a sheet earlier.
-        let phases = [(CALM_MS, 2 * 3, 350), (-20_000, 2 * 7, 100), (-700, 20, 30)];
+        let phases = [(CALM_MS, 2 * 5, 150), (-20_000, 2 * 7, 100), (-700, 20, 30)];
         for (version, (millis, signatures_max, wait_max_ms)) in (1..).zip(phases) {
             site.at(0, millis).await;
             let (signatures, longest) = trickle(site, &mut crowd, version).await;
@@ -164,7 +172,7 @@ fn a_sheet_that_waits_for_the_interval_is_not_fetched_from_a_peer() {
                 .map(async |caller| caller.submit(caller.sheet(0, 9)).await.unwrap()),
         )
         .await;
-        site.world.sleep(Duration::from_millis(230)).await;
+        site.world.sleep(Duration::from_millis(60)).await;
         late.submit(late.sheet(0, 9)).await.unwrap();
         trickle(site, &mut crowd, 10).await;
         site.world.sleep(Duration::from_secs(1)).await;
@@ -218,11 +226,9 @@ fn all_operators_cut_the_same_batches() {
         let mut crowd = crowd(site, CROWD, 7).await;
         site.at(0, CALM_MS - 500).await;
         trickle(site, &mut crowd, 1).await;
-        let past_beat_ms = site.world.now().since(Time::default()).as_millis() as u64 % 250;
-        site.world
-            .sleep(Duration::from_millis(260 - past_beat_ms))
-            .await;
-        let (signatures, _) = trickle(site, &mut crowd, 2).await;
+        until_just_after_a_beat(site).await;
+        // They all send before the next.
+        let (signatures, _) = trickle(site, &mut crowd[..6], 2).await;
         assert_eq!(signatures, 7);
     });
 }
@@ -236,7 +242,7 @@ fn clocks_that_differ_or_are_set_back_cost_a_receipt_no_more_than_one_beat() {
         trickle(site, &mut crowd, 1).await;
         site.worker(0, 0).set_skew_millis(-3_070);
         let (_, longest) = trickle(site, &mut crowd, 2).await;
-        assert!(longest < Duration::from_millis(350));
+        assert!(longest < Duration::from_millis(180));
     });
 }
 
@@ -251,7 +257,7 @@ fn a_conversation_waits_for_one_beat_at_most() {
             let reply = crowd[0][0].ask(Request::PadKeys { epoch: 0 }).await;
             assert!(matches!(reply, Some(Reply::PadKeys { .. })));
         }
-        assert!(site.world.now().since(start) < Duration::from_millis(350));
+        assert!(site.world.now().since(start) < Duration::from_millis(180));
     });
 }
 
@@ -301,10 +307,10 @@ fn nor_at_an_early_close() {
         let mut crowd = crowd(site, CROWD, 7).await;
         site.at(0, CALM_MS - 500).await;
         trickle(site, &mut crowd, 1).await;
-        site.at(0, CALM_MS + 260).await;
+        until_just_after_a_beat(site).await;
         let submit = async |caller: &mut Caller| caller.submit(caller.sheet(0, 2)).await;
         let closing = async {
-            site.at(0, CALM_MS + 320).await;
+            site.world.sleep(Duration::from_millis(5)).await;
             site.admin.close(Window::first(0)).await;
         };
         let (verdicts, ()) =
