@@ -37,7 +37,7 @@ def launch(stack: ExitStack, words: list[str | Path], cores: str | None, name: s
 def start_cluster(stack: ExitStack, options: Namespace, crowds: list[list[str | Path]]) -> tuple[list[Process], int]:
     """Gives the workers that stay alive, and the close."""
     bulkhead = options.binaries / "bulkhead"
-    run(bulkhead, "configure", "site", "--port", "24000", "--memory", "16GiB", *["--operator=127.0.0.1"] * OPERATORS)
+    run(bulkhead, "configure", "site", "--port", "24000", "--memory", "64GiB", *["--operator=127.0.0.1"] * OPERATORS)
     controls, workers = [], []
     for operator in range(OPERATORS):
         config = ["--config", f"site/operator-{operator}/operator.toml"]
@@ -49,12 +49,13 @@ def start_cluster(stack: ExitStack, options: Namespace, crowds: list[list[str | 
     close = int(time.time()) + options.lead + options.seconds
     admin = [bulkhead, "admin", "--cluster", "site/cluster.toml"]
     run(*admin, "deploy", options.rule, "--period", "600", "--first-close", str(close))
-    Path("parties.csv").write_text("party,key\n" + "".join(run(*crowd) for crowd in crowds))
-    # The busiest carrier of a process sends one part in the root of their number.
-    quota = str(100 + int(2 * options.rate * options.seconds / (options.parties * len(crowds)) ** 0.5))
-    run(*admin, "admit", "lane", "--file", "parties.csv")
-    run(*admin, "admit", "lane", "shipper-0=" + run(*crowds[0][:1], str(options.parties), "1").split(",")[1].strip())
-    run(*admin, "limit", "lane", "carrier", "--sheets", quota, "--bids", quota, "--slots", "1")
+    carriers = [row for crowd in crowds for row in run(*crowd).splitlines()]
+    shipper = run(crowds[0][0], str(options.parties), "1").replace(f"carrier-{options.parties}", "shipper-0")
+    mean = options.rate * options.seconds / options.parties
+    for rows, means in (carriers[::10], 7), ([row for number, row in enumerate(carriers) if number % 10], 0.75), ([shipper], 0):
+        Path("parties.csv").write_text("\n".join(["party,key", *rows]))
+        quota = str(25 + int(means * mean))
+        run(*admin, "admit", "lane", "--file", "parties.csv", "--sheets", quota, "--bids", quota, "--slots", "1", "--borrow", "no")
     Path("auctions.csv").write_text("shipper,miles\n" + "shipper-0,10\n" * AUCTIONS)
     run(*admin, "list", "lane", "auctions.csv")
     for process in controls[ALIVE:] + workers[ALIVE:]:
@@ -89,7 +90,7 @@ def measure(stack: ExitStack, options: Namespace) -> dict[str, object]:
         "receipt_p50": percentile([at - sent for sent, at in saved], 0.5),
         "receipt_p99": percentile([at - sent for sent, at in saved], 0.99),
         "last_receipt_s": round(max((at for _, at in saved), default=0), 2),
-        "cpu_us_a_link": round((used_s[1] - used_s[0]) / ALIVE / options.parties * 1e6),
+        "cpu_us_a_new_party": round((used_s[1] - used_s[0]) / ALIVE / options.parties * 1e6),
         "cpu_us_a_sheet": round((used_s[2] - used_s[1]) / ALIVE / timely * 1e6, 1),
     }
 

@@ -5,10 +5,10 @@
 //! against the first so many operators, and prints a line for each sheet: when it was sent, its fate, and when that was
 //! known, in microseconds from the close. Every receipt is verified.
 //!
-//! A few carriers are far busier than the rest. Each has two slots, whose bids it keeps re-pricing or withdrawing.
+//! Every tenth carrier is ten times as busy as the rest. Each bids once at the start, and then keeps re-pricing or withdrawing two bids.
 
 use anyhow::{Context, Result, bail, ensure};
-use bulkhead_host::{Host, Limits, Link, LinkKind, LinkSet, Runtime, Sender, Threads};
+use bulkhead_host::{Host, Limits, Link, LinkKind, LinkSet, Rng, Runtime, Sender, Threads};
 use bulkhead_primitives::{Digest, Roster, SecretKey, Signature, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request, Welcome},
@@ -42,6 +42,9 @@ const MARGIN: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(40);
 const STEP: Duration = Duration::from_millis(1);
 
+/// A sheet, and the question that a client sends behind it.
+type Frames = [Bytes; 2];
+
 struct Carrier {
     key: SecretKey,
     welcome: Box<Welcome>,
@@ -52,8 +55,7 @@ struct Carrier {
 struct Signed {
     id: SheetId,
     carrier: usize,
-    /// The sheet, and the question that a client sends behind it.
-    frames: [Bytes; 2],
+    frames: Frames,
 }
 
 #[derive(Default)]
@@ -67,6 +69,8 @@ struct Outcome {
 /// What has become of the sheets that were sent.
 struct Tally {
     roster: Roster,
+    /// Those from the start, which are not timed.
+    first_ids: HashSet<SheetId>,
     outcomes: HashMap<SheetId, Outcome>,
     verified: HashSet<(Digest, Signature)>,
     settled: usize,
@@ -132,7 +136,22 @@ async fn play(
         });
     }
     let roster = carriers[0].welcome.genesis.roster().context("no roster")?;
-    let sheets = sign(&host, &mut carriers, &roster, rate * seconds);
+    let mut first_ids = HashSet::new();
+    for carrier in &mut carriers {
+        let (id, frames) = carrier.sign(&roster, &mut host.rng());
+        first_ids.insert(id);
+        carrier.send(&frames);
+    }
+    let mut random = host.rng();
+    let mut sheets = Vec::new();
+    for _ in 0..rate * seconds {
+        let mut carrier = random.random_range(0..carriers.len());
+        if random.random_bool(0.5) {
+            carrier -= carrier % 10;
+        }
+        let (id, frames) = carriers[carrier].sign(&roster, &mut random);
+        sheets.push(Signed { id, carrier, frames });
+    }
     let span = Duration::from_secs(seconds.into());
     let start = close - span;
     ensure!(host.wall_clock() < start, "the close is too near");
@@ -140,6 +159,7 @@ async fn play(
 
     let mut tally = Tally {
         roster,
+        first_ids,
         outcomes: HashMap::with_capacity(sheets.len()),
         verified: HashSet::new(),
         settled: 0,
@@ -148,9 +168,7 @@ async fn play(
         let share = (host.wall_clock().since(start)).div_duration_f64(span - MARGIN);
         let due = sheets.len().min((share * sheets.len() as f64) as usize);
         for sheet in &sheets[tally.outcomes.len().min(due)..due] {
-            for link in &carriers[sheet.carrier].links {
-                link.send_now(sheet.frames.clone());
-            }
+            carriers[sheet.carrier].send(&sheet.frames);
             tally.outcomes.entry(sheet.id).or_default().sent = host.wall_clock();
         }
         for slot in receivers.take_ready() {
@@ -193,33 +211,30 @@ async fn call(host: &Host, to: &Contact, key: &SecretKey) -> Result<(Link, Box<W
     }
 }
 
-/// The prices are noise, which is what any others look like under a pad.
-fn sign(host: &Host, carriers: &mut [Carrier], roster: &Roster, count: u32) -> Vec<Signed> {
-    let mut random = host.rng();
-    let mut sheets = Vec::new();
-    for _ in 0..count {
-        let index = (random.random::<f64>().powi(2) * carriers.len() as f64) as usize;
-        let carrier = &mut carriers[index];
-        let welcome = &carrier.welcome;
+impl Carrier {
+    /// The price is noise, which is what any other looks like under a pad.
+    fn sign(&mut self, roster: &Roster, random: &mut Rng) -> (SheetId, Frames) {
+        let welcome = &self.welcome;
         let shard = Window::first(welcome.deployment).shard(0);
-        carrier.version += 1;
+        self.version += 1;
         let bid = Bid {
             auction: (2 * welcome.party.number + random.random_range(0..2)) % AUCTIONS,
             input: OFFERS,
             slot: 0,
-            version: carrier.version,
-            withdrawn: random.random_bool(0.1),
+            version: self.version,
+            withdrawn: self.version > 1 && random.random_bool(0.1),
         };
         let input = &welcome.program.form.inputs[usize::from(OFFERS)];
         let values = usize::from(!bid.withdrawn);
-        let mut header = fixtures::header(shard, welcome.party, carrier.version);
+        let mut header = fixtures::header(shard, welcome.party, self.version);
         header.program = welcome.program.hash;
         header.salt = random.random();
         header.bids = vec![bid];
         header.clear = vec![0; values * input.plaintext_bytes].into();
         let sealed = (0..values * input.ciphertext_bytes).map(|_| random.random::<u8>());
         let genesis = roster.genesis_of(shard.window);
-        let sheet = Sheet::sign(header, sealed.collect(), genesis, &carrier.key);
+        let sheet = Sheet::sign(header, sealed.collect(), genesis, &self.key);
+        let id = sheet.id(genesis);
         let question = Request::LastGrant {
             scope: Scope::of(shard),
             range: VersionRange {
@@ -229,13 +244,15 @@ fn sign(host: &Host, carriers: &mut [Carrier], roster: &Roster, count: u32) -> V
             },
             nonce: random.random(),
         };
-        sheets.push(Signed {
-            id: sheet.id(genesis),
-            carrier: index,
-            frames: [Request::Submit(vec![sheet]), question].map(|it| codec::encode(&it)),
-        });
+        let requests = [Request::Submit(vec![sheet]), question];
+        (id, requests.map(|it| codec::encode(&it)))
     }
-    sheets
+
+    fn send(&self, frames: &Frames) {
+        for link in &self.links {
+            link.send_now(frames.clone());
+        }
+    }
 }
 
 impl Tally {
@@ -255,7 +272,7 @@ impl Tally {
             _ => return Ok(()),
         };
         let committee = self.roster.committee();
-        for id in ids {
+        for id in ids.into_iter().filter(|id| !self.first_ids.contains(id)) {
             let outcome = self.outcomes.get_mut(&id).context("no such sheet")?;
             let (operators, enough, fate) = if is_receipt {
                 (&mut outcome.receipts, committee.quorum(), "saved")
