@@ -1,4 +1,7 @@
 //! The bounded queue between those who send and the one task that writes.
+//!
+//! While that task has nothing to do it leaves its writer with the queue. A sender may then write by itself, and so
+//! spare the task a wake-up.
 
 use crate::{
     Charge, Host,
@@ -6,18 +9,13 @@ use crate::{
     link_budget::Share,
 };
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{BoxFuture, MaybeDone, maybe_done},
-    task::AtomicWaker,
-};
+use futures::{FutureExt, future::BoxFuture, task::AtomicWaker};
 use parking_lot::Mutex;
 use std::{
     future::poll_fn,
     io,
-    pin::Pin,
-    sync::{Arc, OnceLock, Weak, atomic::Ordering},
-    task::{Context, Poll, Waker, ready},
+    sync::{Arc, OnceLock, atomic::Ordering},
+    task::{Context, Poll, Waker},
     time::Duration,
 };
 use tokio::sync::Notify;
@@ -47,10 +45,25 @@ struct Outbox {
     tcp: OnceLock<Box<dyn Tcp>>,
 }
 
-/// The work of the task that writes. A sender may do some of it, and so spare that task a wake-up.
-struct Writing {
-    work: MaybeDone<BoxFuture<'static, io::Result<()>>>,
-    task: Waker,
+/// A connection's writer, and the host that counts its bytes.
+struct Output {
+    writer: Box<dyn Writer>,
+    host: Host,
+}
+
+type Write = BoxFuture<'static, io::Result<Output>>;
+
+/// The writer, while neither its task nor a sender has it.
+enum Parked {
+    Idle(Output),
+    /// A sender has begun a write of so many bytes, which the task must finish.
+    Writing(Write, usize),
+}
+
+/// One connection's use of the queue. The next may begin before the last has ended.
+struct Turn<'a> {
+    outbox: &'a Sender,
+    number: u64,
 }
 
 #[derive(Default)]
@@ -64,7 +77,9 @@ struct Queue {
     /// The next write waits until it has this many frames, or the first has waited this long.
     gathering: (usize, Duration),
     spacing: Duration,
-    writing: Weak<Mutex<Writing>>,
+    parked: Option<Parked>,
+    /// The number of the present [`Turn`].
+    turn: u64,
 }
 
 enum Refusal {
@@ -87,22 +102,54 @@ impl Sender {
 
     /// Like [`Self::send`], but writes the frames on this thread, together, as far as that takes no waiting.
     pub fn send_now(&self, frames: impl IntoIterator<Item = Bytes>) {
-        // Without its waker the task that writes sleeps on. If that is gone, it is awake or waits for the peer.
-        let writer = self.0.filled.take();
-        for frame in frames {
-            self.send(frame);
+        let frames = Vec::from_iter(frames);
+        if frames.is_empty() {
+            return;
         }
-        let Some(writer) = writer else { return };
-        let writing = self.0.queue.lock().writing.upgrade();
-        let Some(mut writing) = writing.as_ref().and_then(|it| it.try_lock()) else {
-            return writer.wake();
+        let Some((output, turn)) = self.borrow_output(frames.len()) else {
+            for frame in frames {
+                self.send(frame);
+            }
+            return;
         };
-        let Writing { work, task } = &mut *writing;
+        let bytes = frames.iter().map(Bytes::len).sum();
+        let mut write = output.write(frames).boxed();
         // Tokio would otherwise call every socket full once our task has written to a few.
-        let mut work = tokio::task::unconstrained(work);
-        if work.poll_unpin(&mut Context::from_waker(task)).is_ready() {
-            task.wake_by_ref();
+        let mut unlimited = tokio::task::unconstrained(&mut write);
+        let parked = match unlimited.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(Ok(output)) => Parked::Idle(output),
+            Poll::Ready(failure) => Parked::Writing(async { failure }.boxed(), 0),
+            Poll::Pending => Parked::Writing(write, bytes),
+        };
+        if self.park(parked, turn) {
+            self.0.filled.wake();
         }
+    }
+
+    /// `None` unless so many frames may be written this moment.
+    fn borrow_output(&self, frames: usize) -> Option<(Output, u64)> {
+        let mut queue = self.0.queue.lock();
+        let must_wait = queue.gathering.0 > frames || !queue.spacing.is_zero();
+        if queue.closed || !queue.frames.is_empty() || must_wait {
+            return None;
+        }
+        let is_idle = |parked: &mut Parked| matches!(parked, Parked::Idle(_));
+        let Parked::Idle(output) = queue.parked.take_if(is_idle)? else {
+            return None;
+        };
+        queue.gathering.0 = 0;
+        queue.taken += frames as u64;
+        Some((output, queue.turn))
+    }
+
+    /// Says whether the task has work. A writer whose turn is over is dropped.
+    fn park(&self, parked: Parked, turn: u64) -> bool {
+        let mut queue = self.0.queue.lock();
+        if queue.turn != turn {
+            return false;
+        }
+        queue.parked = Some(parked);
+        queue.has_work()
     }
 
     /// Queues a frame once there is room, for streaming much to one peer at that peer's own pace.
@@ -301,33 +348,22 @@ impl Sender {
     }
 
     /// Writes all that is queued, in as few writes as it can, until the queue is closed and empty.
-    pub(crate) async fn drain_into(
-        &self,
-        mut writer: Box<dyn Writer>,
-        host: &Host,
-    ) -> io::Result<()> {
-        let outbox = self.clone();
-        let host = host.clone();
-        let work = async move { outbox.keep_writing(&mut *writer, &host).await };
-        let writing = Arc::new(Mutex::new(Writing {
-            work: maybe_done(work.boxed()),
-            task: Waker::noop().clone(),
-        }));
-        self.0.queue.lock().writing = Arc::downgrade(&writing);
-        poll_fn(|context| {
-            let Writing { work, task } = &mut *writing.lock();
-            task.clone_from(context.waker());
-            ready!(work.poll_unpin(context));
-            // A sender on another thread may still poll it, which an emptied one answers with a panic.
-            let mut ended = std::mem::replace(work, MaybeDone::Done(Ok(())));
-            Poll::Ready(Pin::new(&mut ended).take_output().unwrap_or(Ok(())))
-        })
-        .await
-    }
-
-    async fn keep_writing(&self, writer: &mut dyn Writer, host: &Host) -> io::Result<()> {
+    pub(crate) async fn drain_into(&self, writer: Box<dyn Writer>, host: &Host) -> io::Result<()> {
+        let turn = Turn::begin(self);
+        let mut output = Output {
+            writer,
+            host: host.clone(),
+        };
         loop {
-            self.holding(|_| 1).await;
+            self.park(Parked::Idle(output), turn.number);
+            output = match turn.until_work().await {
+                Parked::Idle(output) => output,
+                Parked::Writing(write, bytes) => {
+                    let _held = self.charge(bytes + buffer_bytes(bytes));
+                    output = write.await?;
+                    continue;
+                }
+            };
             let (expected, timeout) = self.0.queue.lock().gathering;
             if expected > 1 {
                 host.timeout(timeout, self.holding(|queue| queue.gathering.0))
@@ -335,19 +371,76 @@ impl Sender {
             }
             let (frames, charge) = self.take_charged();
             if frames.is_empty() {
-                return writer.finish().await;
+                return output.writer.finish().await;
             }
-            let bytes: usize = frames.iter().map(Bytes::len).sum();
-            let buffers = self.charge(2 * bytes.min(WRITE_BUFFER_BYTES));
-            writer.write(frames).await?;
+            let buffers = self.charge(buffer_bytes(frames.iter().map(Bytes::len).sum()));
+            output = output.write(frames).await?;
             drop((charge, buffers));
-            host.shared
-                .sent_bytes
-                .fetch_add(bytes as u64, Ordering::Relaxed);
             let spacing = self.0.queue.lock().spacing;
             if !spacing.is_zero() {
                 host.sleep(spacing).await;
             }
+        }
+    }
+}
+
+fn buffer_bytes(frames_bytes: usize) -> usize {
+    2 * frames_bytes.min(WRITE_BUFFER_BYTES)
+}
+
+impl Queue {
+    fn has_work(&self) -> bool {
+        self.closed || !self.frames.is_empty() || matches!(self.parked, Some(Parked::Writing(..)))
+    }
+}
+
+impl Output {
+    async fn write(mut self, frames: Vec<Bytes>) -> io::Result<Self> {
+        let bytes: usize = frames.iter().map(Bytes::len).sum();
+        self.writer.write(frames).await?;
+        let sent_bytes = &self.host.shared.sent_bytes;
+        sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        Ok(self)
+    }
+}
+
+impl<'a> Turn<'a> {
+    fn begin(outbox: &'a Sender) -> Self {
+        let mut queue = outbox.0.queue.lock();
+        queue.turn += 1;
+        let number = queue.turn;
+        let earlier = queue.parked.take();
+        // A writer is dropped under no lock.
+        drop(queue);
+        drop(earlier);
+        Self { outbox, number }
+    }
+
+    /// Takes the writer back once there is something to write, and no sender has it.
+    async fn until_work(&self) -> Parked {
+        let outbox = &self.outbox.0;
+        poll_fn(|context| {
+            let mut queue = outbox.queue.lock();
+            if queue.turn != self.number {
+                return Poll::Pending;
+            }
+            outbox.filled.register(context.waker());
+            let has_work = queue.has_work();
+            let parked = queue.parked.take_if(|_| has_work);
+            parked.map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut queue = self.outbox.0.queue.lock();
+        if queue.turn == self.number {
+            queue.turn += 1;
+            let parked = queue.parked.take();
+            drop(queue);
+            drop(parked);
         }
     }
 }
@@ -399,30 +492,75 @@ mod tests {
         assert!(end.poll_unpin(&mut context).is_ready());
     }
 
-    #[test]
-    fn a_sender_may_come_to_the_writers_work_just_after_its_end() {
-        struct Sink;
-        impl Writer for Sink {
-            fn write(&mut self, _: Vec<Bytes>) -> crate::backend::Attempt<'_, ()> {
-                Box::pin(async { Ok(()) })
-            }
+    /// Calls `meanwhile` in each write, which then waits once if its first frame says so.
+    struct Recorder {
+        written: Arc<Mutex<Vec<Bytes>>>,
+        meanwhile: Box<dyn FnMut() + Send>,
+    }
+
+    impl Writer for Recorder {
+        fn write(&mut self, frames: Vec<Bytes>) -> crate::backend::Attempt<'_, ()> {
+            Box::pin(async move {
+                (self.meanwhile)();
+                if frames[0] == "wait" {
+                    futures::pending!();
+                }
+                self.written.lock().extend(frames);
+                Ok(())
+            })
         }
+    }
+
+    type Draining = BoxFuture<'static, io::Result<()>>;
+
+    fn drain(
+        sender: &Sender,
+        meanwhile: impl FnMut() + Send + 'static,
+    ) -> (Draining, Arc<Mutex<Vec<Bytes>>>) {
         let runtime = crate::real::Runtime::new(Default::default()).unwrap();
-        let host = runtime.host_without_disk();
-        let sender = Sender::new(1024);
-        let mut draining = sender.drain_into(Box::new(Sink), &host).boxed();
+        let written = Arc::<Mutex<Vec<Bytes>>>::default();
+        let writer = Box::new(Recorder {
+            written: written.clone(),
+            meanwhile: Box::new(meanwhile),
+        });
+        let (sender, host) = (sender.clone(), runtime.host_without_disk());
+        let mut draining = async move { sender.drain_into(writer, &host).await }.boxed();
         assert!((&mut draining).now_or_never().is_none());
-        // Another thread is so far into `send_now` when the link ends.
-        let waker = sender.0.filled.take().unwrap();
-        let _writing = sender.0.queue.lock().writing.upgrade().unwrap();
-        sender.close();
-        assert!(
-            draining
-                .now_or_never()
-                .is_some_and(|outcome| outcome.is_ok())
-        );
-        sender.0.filled.register(&waker);
-        sender.send_now([Bytes::from_static(b"vote")]);
-        assert_eq!(sender.unwritten_bytes(), 0);
+        (draining, written)
+    }
+
+    #[test]
+    fn the_task_is_woken_only_for_a_write_that_waits_and_no_frame_overtakes_that() {
+        let sender = Sender::new(1024);
+        let (mut draining, written) = drain(&sender, || ());
+        let wakes = Arc::new(Wakes::default());
+        let waker = futures::task::waker(wakes.clone());
+        let mut context = Context::from_waker(&waker);
+        assert!(draining.poll_unpin(&mut context).is_pending());
+
+        sender.send_now(["first".into()]);
+        assert_eq!(*written.lock(), ["first"]);
+        assert_eq!(wakes.0.load(Ordering::Relaxed), 0);
+
+        sender.send_now(["wait".into()]);
+        assert_eq!(wakes.0.load(Ordering::Relaxed), 1);
+        sender.send_now(["last".into()]);
+        assert!(draining.poll_unpin(&mut context).is_pending());
+        assert_eq!(*written.lock(), ["first", "wait", "last"]);
+    }
+
+    #[test]
+    fn a_sender_that_is_writing_when_the_connection_ends_lets_go_of_its_writer() {
+        let sender = Sender::new(1024);
+        let task = Arc::new(Mutex::new(None));
+        let ending = task.clone();
+        let (draining, written) = drain(&sender, move || drop(ending.lock().take()));
+        *task.lock() = Some(draining);
+        sender.send_now(["last".into()]);
+        assert_eq!(Arc::strong_count(&written), 1);
+
+        let (_draining, written) = drain(&sender, || ());
+        sender.send_now(["anew".into()]);
+        assert_eq!(*written.lock(), ["anew"]);
     }
 }

@@ -114,8 +114,7 @@ impl Intake {
     ) -> Vec<Arrival> {
         let deployment = ledger.deployment(self.seat.shard.window.deployment);
         let is_doubtful = |sheet: &CheckedSheet| {
-            let admission = deployment.and_then(|it| it.admission(sheet.header.party));
-            admission.is_some_and(|it| !it.former_keys.is_empty())
+            deployment.is_some_and(|it| it.replacement_key(sheet.header.party).is_some())
         };
         let sheets = arrivals.iter().map(|it| &it.sheet);
         let doubtful = Vec::from_iter(sheets.filter(|it| is_doubtful(it)).cloned());

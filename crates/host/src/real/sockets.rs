@@ -28,7 +28,10 @@ use std::{
     net::{Shutdown, TcpStream},
     os::fd::AsRawFd,
     pin::Pin,
-    sync::{Arc, OnceLock, Weak},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
@@ -198,6 +201,7 @@ impl Sockets {
             owner: Mutex::new((class, None)),
             stream: RwLock::new(stream),
             framing: OnceLock::new(),
+            has_quic_beside: AtomicBool::new(false),
             reader: AtomicWaker::new(),
             writer: AtomicWaker::new(),
         });
@@ -254,6 +258,8 @@ pub struct Socket {
     stream: RwLock<Option<Stream>>,
     /// Only if the caller speaks WebSocket.
     framing: OnceLock<Box<Mutex<Framing>>>,
+    /// Whether its link has a QUIC connection too. Each read and write asks, and has this at hand.
+    has_quic_beside: AtomicBool,
     reader: AtomicWaker,
     writer: AtomicWaker,
 }
@@ -369,6 +375,14 @@ impl Socket {
         drop(stream);
         // Tokio has forgotten it. The reader is the caller.
         self.writer.wake();
+    }
+
+    pub fn note_quic_beside(&self) {
+        self.has_quic_beside.store(true, SeqCst);
+    }
+
+    pub fn has_quic_beside(&self) -> bool {
+        self.has_quic_beside.load(SeqCst)
     }
 
     /// From now on, what is read and written is the payload of WebSocket's frames.

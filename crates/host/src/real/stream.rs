@@ -4,14 +4,14 @@
 //! socket in large pieces, and an idle connection holds no buffer of ours.
 
 use super::{
-    quic::{self, Sending, Upgrade, Way},
+    quic::{self, Sending, Traffic, Upgrade, Way},
     sockets::{Class, Socket},
 };
 use crate::{
     LinkKind,
     backend::{Attempt, Connection, Poller, Reader, Tcp, Writer},
     wire::{
-        frames::{DETOUR_MARK, Frames, MOVE_MARK, length_prefix},
+        frames::{DETOUR_MARK, Frames, LENGTH_BYTES, MOVE_MARK, length_prefix},
         tls,
     },
 };
@@ -74,6 +74,7 @@ impl Established {
             quic_frames: Frames::default(),
             has_moved: false,
             invitation: None,
+            traffic: Traffic::default(),
             upgrade: upgrade.clone(),
         };
         let outward = Outward {
@@ -81,6 +82,7 @@ impl Established {
             session,
             quic_ready,
             quic: None,
+            traffic: Traffic::default(),
             has_moved: false,
             upgrade: upgrade.clone(),
         };
@@ -115,6 +117,7 @@ struct Inward {
     quic_frames: Frames,
     has_moved: bool,
     invitation: Option<(Weak<quic::Listener>, quic::Ticket)>,
+    traffic: Traffic,
     upgrade: Arc<Upgrade>,
 }
 
@@ -162,7 +165,7 @@ impl Inward {
         let mut piece = ReadBuf::new(scratch);
         ready!(self.socket.poll_read(context, &mut piece))?;
         let ciphertext = piece.filled();
-        self.upgrade.note_traffic(ciphertext.len());
+        self.traffic.add(ciphertext.len(), &self.upgrade);
         let session = &mut self.session.lock();
         Poll::Ready(self.frames.decrypt(session, ciphertext, frame_bytes_max))
     }
@@ -178,12 +181,12 @@ impl Reader for Inward {
     }
 
     fn can_wait(&self) -> bool {
-        self.partial_bytes() == 0 && !self.upgrade.is_established()
+        self.partial_bytes() == 0 && !self.socket.has_quic_beside()
     }
 
     fn least_age(&self) -> Duration {
         // The frame may not have come over TCP.
-        if self.upgrade.is_established() {
+        if self.socket.has_quic_beside() {
             return Duration::ZERO;
         }
         self.socket.silence()
@@ -278,6 +281,7 @@ struct Outward {
     session: Session,
     quic_ready: oneshot::Receiver<Sending>,
     quic: Option<Sending>,
+    traffic: Traffic,
     has_moved: bool,
     upgrade: Arc<Upgrade>,
 }
@@ -295,7 +299,7 @@ impl Outward {
 
     /// Encrypts and writes the gathered bytes, and then the large piece.
     async fn flush(&mut self, gathered: &mut Vec<u8>, large: &[u8]) -> io::Result<()> {
-        self.upgrade.note_traffic(gathered.len() + large.len());
+        self.traffic.add(gathered.len() + large.len(), &self.upgrade);
         self.session.lock().writer().write_all(gathered)?;
         self.session.lock().writer().write_all(large)?;
         gathered.clear();
@@ -341,7 +345,9 @@ impl Write for Unwaiting<'_, '_> {
 impl Writer for Outward {
     fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()> {
         Box::pin(async move {
-            if let Ok(quic) = self.quic_ready.try_recv() {
+            if self.socket.has_quic_beside()
+                && let Ok(quic) = self.quic_ready.try_recv()
+            {
                 self.quic = Some(quic);
             }
             let way = match &mut self.quic {
@@ -363,7 +369,8 @@ impl Writer for Outward {
                 return quic.write(&frames).await;
             }
 
-            let mut gathered = Vec::new();
+            let bytes = frames.iter().map(|it| LENGTH_BYTES + it.len());
+            let mut gathered = Vec::with_capacity(RECORD_BYTES.min(bytes.sum()));
             for frame in frames {
                 gathered.extend(length_prefix(&frame)?);
                 for piece in frame.chunks(PIECE_BYTES) {

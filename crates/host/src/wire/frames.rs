@@ -6,7 +6,7 @@ use std::{
     io::{self, BufRead},
 };
 
-const LENGTH_BYTES: usize = 4;
+pub const LENGTH_BYTES: usize = 4;
 /// In place of a length, the last thing in TLS: all later frames come over QUIC. No frame is that
 /// long.
 pub const MOVE_MARK: [u8; LENGTH_BYTES] = [0xff; LENGTH_BYTES];

@@ -3,7 +3,7 @@
 //! There may be half a million. So copies share all that a change leaves alone, and sums over the
 //! parties go by *classes*: parties that are alike in role, intake shard and quotas.
 
-use super::{Admission, BACKLOG_ROUNDS, OPEN_ROUNDS};
+use super::{Admission, BACKLOG_ROUNDS, OPEN_ROUNDS, party_map::PartyMap};
 use crate::{input_schema::InputSchema, limits::Quota, shards::IntakeShard};
 use bulkhead_primitives::{Party, PublicKey};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
@@ -15,7 +15,7 @@ use std::{
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Members {
-    admissions: RedBlackTreeMapSync<Party, Admission>,
+    admissions: PartyMap<Admission>,
     by_key: RedBlackTreeMapSync<[u8; 32], Party>,
     revoked: RedBlackTreeSetSync<Party>,
     /// Those that have replaced a key, each with the first round of its present one.
@@ -52,7 +52,7 @@ impl Members {
 
     fn empty(shard_counts: BTreeSet<u16>) -> Self {
         Self {
-            admissions: RedBlackTreeMapSync::new_sync(),
+            admissions: PartyMap::new(),
             by_key: RedBlackTreeMapSync::new_sync(),
             revoked: RedBlackTreeSetSync::new_sync(),
             rekeyed: RedBlackTreeMapSync::new_sync(),
@@ -64,16 +64,16 @@ impl Members {
     }
 
     pub fn len(&self) -> usize {
-        self.admissions.size()
+        self.admissions.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.admissions.is_empty()
+        self.len() == 0
     }
 
     /// In bidder order.
     pub fn iter(&self) -> impl Iterator<Item = (&Party, &Admission)> {
-        self.admissions.iter()
+        self.admissions.starting_at(0)
     }
 
     /// In bidder order. A revocation is for good.
@@ -82,7 +82,7 @@ impl Members {
     }
 
     pub(super) fn get(&self, party: Party) -> Option<&Admission> {
-        self.admissions.get(&party)
+        self.admissions.get(party)
     }
 
     pub(super) fn with_key(&self, key: &PublicKey) -> Option<Party> {
@@ -106,13 +106,13 @@ impl Members {
 
     /// In any role.
     pub(super) fn with_number(&self, number: u32) -> impl Iterator<Item = Party> {
-        let [first, last] = [u8::MIN, u8::MAX].map(|role| Party { number, role });
-        self.admissions.range(first..=last).map(|(party, _)| *party)
+        let parties = self.admissions.starting_at(number).map(|(party, _)| *party);
+        parties.take_while(move |party| party.number == number)
     }
 
     /// The lowest from this one on that no party has, in any role.
     pub fn first_unused_number(&self, mut number: u32) -> u32 {
-        for (party, _) in self.admissions.range(Party { number, role: 0 }..) {
+        for (party, _) in self.admissions.starting_at(number) {
             if party.number > number {
                 break;
             }
@@ -156,7 +156,7 @@ impl Members {
         if let Some(former) = admission.former_keys.last() {
             self.rekeyed.insert_mut(party, former.until_round);
         }
-        self.admissions.insert_mut(party, admission);
+        self.admissions.insert(party, admission);
     }
 
     /// Keeps the classes for these numbers of shards from now on.

@@ -8,7 +8,7 @@ use bulkhead_records::askers;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 const REQUEST_BYTES: usize = 2 << 10;
 /// An honest bidder seldom sends a sheet that is refused for good.
@@ -36,7 +36,7 @@ pub struct Account {
     outlets: Mutex<Vec<Outlet>>,
     /// See [`Self::tell_with_next`].
     held: Mutex<Vec<Bytes>>,
-    unchecked: Arc<Semaphore>,
+    unchecked: Semaphore,
     /// The room for unchecked sheets that all parties share.
     common_room: Arc<Semaphore>,
     /// Room for one request, however full the common room is.
@@ -45,15 +45,24 @@ pub struct Account {
 
 /// Some of a sender's room in a queue, given back when it is dropped.
 pub struct Room {
-    _own: OwnedSemaphorePermit,
-    _common: Option<OwnedSemaphorePermit>,
+    _permit: OwnedSemaphorePermit,
+    /// So much of a party's room for unchecked sheets goes with it.
+    unchecked: Option<(Arc<Account>, usize)>,
 }
 
 impl From<OwnedSemaphorePermit> for Room {
     fn from(permit: OwnedSemaphorePermit) -> Self {
         Self {
-            _own: permit,
-            _common: None,
+            _permit: permit,
+            unchecked: None,
+        }
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        if let Some((account, bytes)) = &self.unchecked {
+            account.unchecked.add_permits(*bytes);
         }
     }
 }
@@ -65,7 +74,6 @@ impl Account {
         party: Party,
         common_room: Arc<Semaphore>,
     ) -> Self {
-        let unchecked = Arc::new(Semaphore::new(UNCHECKED_BYTES as usize));
         Self {
             deployment,
             party,
@@ -73,7 +81,7 @@ impl Account {
             host,
             outlets: Mutex::default(),
             held: Mutex::default(),
-            unchecked,
+            unchecked: Semaphore::new(UNCHECKED_BYTES as usize),
             common_room,
             own_room: Arc::new(Semaphore::new(1)),
         }
@@ -119,35 +127,33 @@ impl Account {
     }
 
     /// It never waits for another party.
-    pub async fn room(&self, bytes: u64) -> Option<Room> {
+    pub async fn room(self: &Arc<Self>, bytes: u64) -> Option<Room> {
         let bytes = bytes.min(UNCHECKED_BYTES.into()) as u32;
-        let own = self
-            .unchecked
-            .clone()
-            .acquire_many_owned(bytes)
-            .await
-            .ok()?;
+        let own = self.unchecked.acquire_many(bytes).await.ok()?;
         let common = match self.common_room.clone().try_acquire_many_owned(bytes) {
             Ok(permit) => permit,
             Err(_) => self.own_room.clone().acquire_owned().await.ok()?,
         };
-        Some(Room {
-            _own: own,
-            _common: Some(common),
-        })
+        Some(self.room_of(own, common))
     }
 
-    pub fn try_room(&self, bytes: u64) -> Option<Room> {
+    pub fn try_room(self: &Arc<Self>, bytes: u64) -> Option<Room> {
         let bytes = bytes.min(UNCHECKED_BYTES.into()) as u32;
-        let own = self.unchecked.clone().try_acquire_many_owned(bytes).ok()?;
+        let own = self.unchecked.try_acquire_many(bytes).ok()?;
         let common = self.common_room.clone().try_acquire_many_owned(bytes);
         let common = common
             .or_else(|_| self.own_room.clone().try_acquire_owned())
             .ok()?;
-        Some(Room {
-            _own: own,
-            _common: Some(common),
-        })
+        Some(self.room_of(own, common))
+    }
+
+    fn room_of(self: &Arc<Self>, own: SemaphorePermit, common: OwnedSemaphorePermit) -> Room {
+        let unchecked = Some((self.clone(), own.num_permits()));
+        own.forget();
+        Room {
+            _permit: common,
+            unchecked,
+        }
     }
 
     /// Sends a reply on all of the party's links.

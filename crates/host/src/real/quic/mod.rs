@@ -226,6 +226,22 @@ pub struct Upgrade {
     task: Mutex<JoinSet<()>>,
 }
 
+/// The bytes of one direction that its [`Upgrade`] has yet to hear of. To tell it of every small frame would
+/// fetch it from memory each time.
+#[derive(Default)]
+pub struct Traffic(usize);
+
+impl Traffic {
+    const UNTOLD_BYTES_MAX: usize = 2 << 10;
+
+    pub fn add(&mut self, bytes: usize, upgrade: &Upgrade) {
+        self.0 += bytes;
+        if self.0 > Self::UNTOLD_BYTES_MAX {
+            upgrade.note_traffic(std::mem::take(&mut self.0));
+        }
+    }
+}
+
 impl Upgrade {
     /// Gives the writer's and the reader's ends too. Nothing comes to those until [`Self::start`].
     pub fn new(
@@ -246,7 +262,7 @@ impl Upgrade {
     }
 
     /// Counts bytes that went over TCP, in either direction.
-    pub fn note_traffic(&self, bytes: usize) {
+    fn note_traffic(&self, bytes: usize) {
         let now = Instant::now();
         let (burst_bytes, last) = &mut *self.burst.lock();
         let trickle_bytes = now.duration_since(*last).as_secs_f64() * TRICKLE_BYTES_A_SECOND;
@@ -317,6 +333,7 @@ impl Upgrade {
                 let receive = async {
                     receiving.first_datagram().await?;
                     established.get_or_init(|| connection.clone());
+                    socket.note_quic_beside();
                     to_writer.send(sending).ok();
                     receiving.pass_on(to_reader).await
                 };
@@ -340,10 +357,6 @@ impl Upgrade {
                 socket.close();
             }
         });
-    }
-
-    pub fn is_established(&self) -> bool {
-        self.connection.get().is_some()
     }
 
     /// `None` while the link is on TCP.

@@ -10,7 +10,7 @@ use crate::gateway::{Account, Room, Submission};
 use bulkhead_primitives::{Instant, Party, Signature};
 use bulkhead_protocol::sheet::Sheet;
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     sync::Arc,
     time::Duration,
     vec,
@@ -24,6 +24,8 @@ const RESTED_AFTER: Duration = Duration::from_secs(1);
 const CROWD_PARTIES: usize = 64;
 const CROWDED_AFTER: Duration = Duration::from_millis(20);
 
+type Signatures = HashSet<(Party, Signature)>;
+
 #[derive(Default)]
 pub struct Backlog {
     /// Also of those with no sheet waiting, who may be owed a reply.
@@ -31,13 +33,13 @@ pub struct Backlog {
     /// Each party that has sheets waiting is in one of these, in the order of their turns.
     rested: VecDeque<Party>,
     others: VecDeque<Party>,
+    /// Of the sheets that wait.
+    signatures: Signatures,
 }
 
 struct Queue {
     account: Arc<Account>,
     waiting: VecDeque<Waiting>,
-    /// Of the sheets that wait.
-    signatures: BTreeSet<Signature>,
     last_turn: Instant,
 }
 
@@ -80,17 +82,16 @@ impl Backlog {
             account,
             waiting: VecDeque::new(),
             last_turn: Instant::LONG_AGO,
-            signatures: BTreeSet::new(),
         })
     }
 
     pub fn add(&mut self, mut submission: Submission, now: Instant) {
         let party = submission.account.party;
-        let queue = self.queue(submission.account);
         // The answer to the one that waits serves for its copies too.
         submission
             .sheets
-            .retain(|sheet| queue.signatures.insert(sheet.signature));
+            .retain(|sheet| self.signatures.insert((party, sheet.signature)));
+        let queue = self.queue(submission.account);
         if submission.sheets.is_empty() {
             return;
         }
@@ -119,8 +120,9 @@ impl Backlog {
                 return false;
             };
             if !queue.account.debt().is_zero() {
-                queue.waiting.clear();
-                queue.signatures.clear();
+                for sheet in queue.waiting.drain(..).flat_map(|it| it.sheets) {
+                    self.signatures.remove(&(*party, sheet.signature));
+                }
             }
             !queue.waiting.is_empty()
         };
@@ -137,9 +139,12 @@ impl Backlog {
             && let Some(party) = self.rested.pop_front().or_else(|| self.others.pop_front())
             && let Some(queue) = self.queues.get_mut(&party)
         {
-            weight_bytes += queue.take_turn(&mut batch);
+            weight_bytes += queue.take_turn(&mut batch, &mut self.signatures);
             queue.last_turn = now;
-            if !queue.waiting.is_empty() {
+            if queue.waiting.is_empty() {
+                // Memory that has just been freed is in the cache, as this would not be at its next sheet.
+                queue.waiting = VecDeque::new();
+            } else {
                 self.others.push_back(party);
             }
         }
@@ -149,7 +154,7 @@ impl Backlog {
 
 impl Queue {
     /// Gives the weight of what it has added.
-    fn take_turn(&mut self, batch: &mut Vec<(Sheet, Instant)>) -> u64 {
+    fn take_turn(&mut self, batch: &mut Vec<(Sheet, Instant)>, signatures: &mut Signatures) -> u64 {
         let end = batch.len() + TURN_SHEETS;
         let mut weight_bytes = 0;
         while batch.len() < end
@@ -158,7 +163,7 @@ impl Queue {
         {
             if let Some(sheet) = first.sheets.next() {
                 weight_bytes += sheet.weight_bytes();
-                self.signatures.remove(&sheet.signature);
+                signatures.remove(&(self.account.party, sheet.signature));
                 batch.push((sheet, first.read_at));
             }
             self.waiting.pop_front_if(|it| it.sheets.len() == 0);
