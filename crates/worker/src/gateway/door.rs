@@ -22,6 +22,7 @@ use bulkhead_host::{LinkSet, Member, Receiver, Sender};
 use bulkhead_primitives::{DeploymentId, Instant, Party, Shard};
 use bulkhead_protocol::sheet::Sheet;
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, sync::Arc, task::Poll, time::Duration};
 use tokio::sync::{Notify, oneshot};
@@ -142,12 +143,14 @@ impl Door {
     }
 
     /// Ends once the drivers have all that had been let in, and what was waiting in the door's sockets.
-    pub async fn sweep(&self) {
+    ///
+    /// It begins with the call. A pass that came between a close and its sweep would take what it finds for late.
+    pub fn sweep(&self) -> impl Future<Output = ()> + use<> {
         let (done, swept) = oneshot::channel();
         self.tray.lock().sweeps.push(done);
         self.bell.notify_one();
         self.sweep_bell.notify_one();
-        swept.await.ok();
+        swept.map(drop)
     }
 
     fn note_pass(&self, began: Instant, now: Instant) {

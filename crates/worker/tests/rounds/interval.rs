@@ -317,7 +317,7 @@ fn nor_at_an_early_close() {
             tokio::join!(join_all(crowd.iter_mut().flatten().map(submit)), closing);
         assert!(
             verdicts.iter().all(Result::is_ok),
-            "a sheet that came before the early close is refused: {verdicts:?}"
+            "a sheet that came before the early close is refused"
         );
     });
 }

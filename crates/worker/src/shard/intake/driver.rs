@@ -415,8 +415,9 @@ impl IntakeDriver {
         if matches!(self.drain, Drain::Idle) && self.intake.awaits_offers() {
             let marker = IntakeEvent::HandedOver(worker.host.now());
             let live = self.live.clone();
+            let swept = worker.door.sweep();
             let _sweeping = worker.host.spawn(async move {
-                live.server.worker.door.sweep().await;
+                swept.await;
                 live.mailbox.intake_driver.send(marker).ok();
             });
             self.drain = Drain::Begun { _sweeping };
