@@ -49,9 +49,9 @@ class Case:
 
 
 def all_cases():
-    cases = {"60ms-healthy": Case("lane", APART)}
+    cases = {"60ms-healthy": Case("lane", f"{APART} --real-quotas")}
     for fault, options in FAULTS.items():
-        cases[f"60ms-{fault}"] = Case("lane", f"{APART} {options}")
+        cases[f"60ms-{fault}"] = Case("lane", f"{APART} --real-quotas {options}")
     # This leader sends its vote but not its block, which may keep the others waiting longer than silence does.
     cases["60ms-mute"] = Case("lane", f"{APART} --fault mute-leader:leader@-1 --fault kill:3")
     # Two cheaters flood one kind of message in each of seven rounds. What they add is the difference between these.
@@ -80,7 +80,7 @@ def all_cases():
     cases["60ms-sheet"] = Case("lane", APART, sheet_bids=45_000)
     cases["60ms-chosen-lying"] = Case("lane", f"{APART} {FAULTS['lying']} --choose-versions")
     # 10,000 parties, 5,000 auctions and a million bids.
-    region = f"{WINDOW} --rtt-ms 60 --mbit 10000 --choose-versions --follow miles"
+    region = f"{WINDOW} --rtt-ms 60 --mbit 10000 --choose-versions --follow miles --real-quotas"
     for fault, options in FAULTS.items():
         cases[f"region-{fault}"] = Case("lane", f"{region} {options}", "--scale 0.1", is_national=True)
     for name, scale in {"tenth": 0.01, "third": 0.033}.items():

@@ -87,7 +87,7 @@ class Machine:
 
 def prepare(args: Namespace) -> None:
     free = iter(args.hosts)
-    counts = [args.workers] * (OPERATORS - args.dead) + [1] * args.dead
+    counts = [args.workers + args.spares] * (OPERATORS - args.dead) + [1] * args.dead
     workers = [list(itertools.islice(free, count)) for count in counts]
     players = list(free)
     controls = [hosts[0] for hosts in workers if hosts]
@@ -113,6 +113,8 @@ def prepare(args: Namespace) -> None:
         # `configure` has put the control node on the first port of the first worker's host.
         for file in (site / "files/cluster.toml", site / f"files/operator-{operator}/operator.toml"):
             file.write_text(file.read_text().replace(f'"{hosts[0]}:{args.port}"', f'"{control}:{args.port}"'))
+        if len(hosts) > args.workers:
+            file.write_text(re.sub(r"(?m)^spares = 0", f"spares = {args.spares}", file.read_text()))
         nodes.setdefault(control, []).append({"operator": operator, "worker": None})
         for worker, host in enumerate(hosts):
             nodes.setdefault(host, []).append({"operator": operator, "worker": worker})
@@ -169,7 +171,8 @@ def play(machine: Machine, args: Namespace) -> None:
     # For a workload's parties, `bulkhead load` starts as many processes as it takes.
     market, processes = ({"workload": args.workload}, 1) if args.workload else generated_market(args, len(players))
     command = [machine.site / "bulkhead", "load", machine.site / "lane.bh", "--cluster", machine.home / "files/cluster.toml", "--name", "large"]
-    command += ["--window", args.window, "--any-network", *(f"--{key}={size}" for key, size in market.items()), *args.more]
+    command += ["--window", args.window, "--any-network", "--shards", machine.plan["workers"]]
+    command += [*(f"--{key}={size}" for key, size in market.items()), *args.more]
     for process in range(processes):
         index = players.index(machine.host) * processes + process
         own = ["--slice", f"{index}/{len(players) * processes}", "--out", machine.home / f"slice-{index}.json"]
@@ -377,13 +380,14 @@ def parser() -> argparse.ArgumentParser:
     added.add_argument("site", type=Path)
     added.add_argument("hosts", nargs="+", metavar="HOST", help="each operator's workers in turn, then any control nodes, then the load")
     added.add_argument("--workers", type=int, required=True, help="for each operator, one to a host")
+    added.add_argument("--spares", type=int, default=0, help="so many more for each operator, which stand by")
     fault = added.add_mutually_exclusive_group()
     fault.add_argument("--dead", type=int, default=0, help="so many operators, the last ones, get one host each, and die once the rule is deployed")
     fault.add_argument("--lying", type=int, default=0, help="so many operators, the last ones, lie. It needs `bulkhead-lab` beside the program")
     added.add_argument("--control-apart", action="store_true", help="give each control node a host, and not its first worker's")
     added.add_argument("--program", type=Path, default=ROOT / "target/release/bulkhead")
     added.add_argument("--rule", type=Path, default=ROOT / "examples/lane.bh", help="lane.bh, of the program's release")
-    added.add_argument("--memory", default="3GiB", help="for each worker")
+    added.add_argument("--memory", default="8GiB", help="for each worker")
     added.add_argument("--port", type=int, default=7000)
     on_hosts(start, help="start the nodes, on empty disks; needed before each play, on the load's hosts too")
     added = on_hosts(play, help="start the load, and return at once; whatever follows `--` goes to `bulkhead load`")

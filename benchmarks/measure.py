@@ -135,6 +135,9 @@ def adapt(system, case):
     if "--choose-versions" in options and not system.has("--choose-versions"):
         options = options.replace("--choose-versions", "")
         notes.append("versions given")
+    if "--real-quotas" in options and not system.has("--real-quotas"):
+        options = options.replace("--real-quotas", "")
+        notes.append("no quotas")
     if case.option("--follow") and not system.has("--follow"):
         options = options.replace(f"--follow {case.option('--follow')}", "")
         notes.append("whole listing")

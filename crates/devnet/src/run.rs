@@ -345,6 +345,7 @@ impl Run {
             follows_by: self.follows_by.clone(),
             posted: self.posted,
             admissions: self.admissions,
+            shared_secret: None,
             clients_max: clients_max(open_file_limit(), scene.admin.committee().size()),
             players: self.hiring(director, scratch),
             timeout: self.timeout,

@@ -16,8 +16,8 @@ use bulkhead_devnet::{
     slice::{Load, Slice, SliceReport, Traffic},
     staffing::{Demand, Workers},
 };
-use bulkhead_host::{Runtime, open_file_limit};
-use bulkhead_primitives::Time;
+use bulkhead_host::{Runtime, Threads, open_file_limit};
+use bulkhead_primitives::{Digest, SecretKey, Time};
 use bulkhead_protocol::genesis::Cluster;
 use bulkhead_workload::Tidewater;
 use std::{
@@ -196,7 +196,15 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         .prefix("bidders-")
         .tempdir_in(&beside);
     let disks = disks.with_context(|| format!("cannot write in {}", beside.display()))?;
-    let runtime = Arc::new(Runtime::new(client_threads())?);
+    // A load has its machine to itself.
+    let threads = Threads {
+        light: Threads::default().heavy,
+        ..client_threads()
+    };
+    let runtime = Arc::new(Runtime::new(threads)?);
+    // Only those who may administer the cluster can work out the parties' keys.
+    let secret_of = |key: &SecretKey| Digest::of("a load", &(key.expose_seed(), &arguments.name));
+    let shared_secret = keys.values().next().map(secret_of);
     let host = runtime.host_without_disk();
     let folder = disks.path().to_owned();
     let threads = runtime.clone();
@@ -218,7 +226,8 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         chooses_versions: arguments.habits.choose_versions,
         follows_by,
         posted: arguments.posted,
-        admissions: None,
+        admissions: arguments.habits.admissions(),
+        shared_secret,
         timeout: arguments.timeout,
         listener: Arc::new(|happening| match happening {
             Happening::Step(what) => eprintln!("{what}"),

@@ -9,6 +9,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use bulkhead_devnet::{
     local::{self, Launcher, QUIC_ADDRESS},
+    play::Admissions,
     run::{Director, Finished, Run, Venue},
     staffing::{Demand, Staff, Workers},
 };
@@ -84,11 +85,6 @@ pub struct Options {
     // a round more. Turn it on to measure or test a rule that is `posted by` (journal 242).
     #[arg(long)]
     pub posted: bool,
-    /// Give the parties the quotas that `admin admit` would, within the capacity of --memory and --disk
-    // It gains the real cost of loans and draws, and shows what the defaults refuse. It is off because a
-    // workload that tests a rule may need more than they give. Turn it on to measure a cluster (journal 2540).
-    #[arg(long)]
-    pub real_quotas: bool,
     /// Use the running cluster that this cluster.toml describes
     #[arg(long, value_name = "FILE")]
     pub cluster: Option<PathBuf>,
@@ -122,9 +118,18 @@ pub struct Habits {
     // parameter suits every rule. Turn it on with thousands of carriers (journal 921).
     #[arg(long, value_name = "PARAMETER")]
     follow: Option<String>,
+    /// Give the parties the quotas that `admin admit` would, within the capacity of --memory and --disk
+    // It gains the real cost of loans and draws, and shows what the defaults refuse. It is off because a
+    // workload that tests a rule may need more than they give. Turn it on to measure a cluster (journal 2540).
+    #[arg(long)]
+    real_quotas: bool,
 }
 
 impl Habits {
+    pub fn admissions(&self) -> Option<Admissions> {
+        self.real_quotas.then_some(super::admin::admit_with_defaults)
+    }
+
     pub fn follows_by(&self, interface: &Interface) -> Result<Option<Range<usize>>> {
         let Some(name) = &self.follow else {
             return Ok(None);
@@ -233,9 +238,7 @@ impl Options {
             chooses_versions: self.habits.choose_versions,
             follows_by: self.habits.follows_by(rule.interface())?,
             posted: self.posted,
-            admissions: self
-                .real_quotas
-                .then_some(super::admin::admit_with_defaults),
+            admissions: self.habits.admissions(),
             players: staff.players,
             launcher,
             timeout: self.timeout,

@@ -23,9 +23,9 @@ use crate::report::Figures;
 use anyhow::{Context, Result};
 use bulkhead_client::{Admin, Event, Published};
 use bulkhead_engine::Engine;
-use bulkhead_host::Host;
+use bulkhead_host::{Host, Rng};
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{AuctionId, DeploymentId, Party, PublicKey, Time, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, PublicKey, SecretKey, Time, Window};
 use bulkhead_protocol::{
     admin::Request,
     circuits::Cost,
@@ -38,6 +38,7 @@ use bulkhead_workload::{Listing, ResultRow, Row, Workload};
 use crowd::Crowd;
 use futures::StreamExt;
 use players::Players;
+use rand::SeedableRng;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -72,6 +73,8 @@ pub struct Play {
     pub posted: bool,
     /// Gives the parties their quotas, within the program's capacity. Without it, nothing limits them.
     pub admissions: Option<Admissions>,
+    /// What the parties' keys follow from, so that one slice can admit those of all. Without it they are random.
+    pub shared_secret: Option<Digest>,
     /// How many clients may run at once. If there are more parties, some take turns.
     pub clients_max: usize,
     /// Other processes, which then play every party but the first. Only by the clock.
@@ -152,18 +155,13 @@ pub async fn play(
     mut keep: impl FnMut(PlayedRound),
 ) -> Result<Played> {
     let play = Arc::new(play);
-    let mut random = play.host.rng();
-    let mut keys: Vec<_> = script
-        .parties()
-        .into_iter()
-        .map(|it| (it, bulkhead_client::made_up_key(&mut random)))
-        .collect();
+    let mut keys = play.keys_of(script.parties());
     anyhow::ensure!(!keys.is_empty(), "the workload has no parties");
 
     let deployment = play
         .step("deploying the program", play.deploy(&*script))
         .await?;
-    play.step("admitting the bidders", play.admit(deployment, &keys))
+    play.step("admitting the bidders", play.admit(deployment, &*script, &keys))
         .await?;
     let first_key = keys[0].1.public().clone();
     // An auction may concern nobody, and the first party must hear of each.
@@ -321,6 +319,17 @@ impl Played {
 impl Play {
     fn tell(&self, happening: Happening) {
         (self.listener)(happening);
+    }
+
+    fn keys_of(&self, parties: Vec<Party>) -> Vec<(Party, SecretKey)> {
+        let mut random = self.host.rng();
+        let with_key = |party| {
+            if let Some(secret) = self.shared_secret {
+                random = Rng::from_seed(Digest::of("a played party", &(secret, party)).0);
+            }
+            (party, bulkhead_client::made_up_key(&mut random))
+        };
+        parties.into_iter().map(with_key).collect()
     }
 
     /// The round in which the script's first is played.

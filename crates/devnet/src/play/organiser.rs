@@ -18,6 +18,8 @@ use std::{sync::Arc, time::Duration};
 const ROUNDS_LISTED_AT_ONCE: usize = 8;
 /// No play takes so long to admit its parties.
 const FAR_AHEAD: Duration = Duration::from_secs(24 * 60 * 60);
+/// Between two looks at whether another slice has admitted our parties. Each reads the whole log.
+const ADMISSION_PAUSE: Duration = Duration::from_secs(4);
 /// From setting the clock to the first window's opening, besides the time that a motion takes.
 const LEAD: Duration = Duration::from_millis(300);
 /// The same when other processes must hear of it.
@@ -79,10 +81,19 @@ impl Play {
     pub(super) async fn admit(
         &self,
         deployment: DeploymentId,
+        script: &dyn Script,
         keys: &[(Party, SecretKey)],
     ) -> Result<()> {
+        // A default quota depends on who else is admitted, so one slice admits the whole market.
         if let Some(admissions) = self.admissions {
-            return self.admit_by(admissions, deployment, keys).await;
+            return match script.company() {
+                None => self.admit_by(admissions, deployment, keys).await,
+                Some(company) if company.conducts() => {
+                    let everybody = self.keys_of(script.everybody());
+                    self.admit_by(admissions, deployment, &everybody).await
+                }
+                Some(_) => self.await_admitted(deployment, keys).await,
+            };
         }
         let bidder = |(party, key): &(Party, SecretKey)| Bidder {
             party: *party,
@@ -136,6 +147,26 @@ impl Play {
         }
         reschedule(Schedule::BY_HAND).await?;
         Ok(())
+    }
+
+    async fn await_admitted(
+        &self,
+        deployment: DeploymentId,
+        keys: &[(Party, SecretKey)],
+    ) -> Result<()> {
+        loop {
+            let ledger = bulkhead_audit::fetch_ledger(&self.admin).await?;
+            let key_of = |party| Some(&ledger.deployment(deployment)?.admission(party)?.key);
+            if let Some(admitted) = keys.iter().map(|(party, _)| key_of(*party)).collect::<Option<Vec<_>>>() {
+                let ours = keys.iter().map(|(_, key)| key.public());
+                anyhow::ensure!(
+                    ours.eq(admitted),
+                    "slice 0 has admitted our parties under other keys; give every slice the same administrators' keys"
+                );
+                return Ok(());
+            }
+            self.host.sleep(ADMISSION_PAUSE).await;
+        }
     }
 
     pub(super) async fn name_auditor(&self, key: &PublicKey) -> Result<()> {

@@ -302,6 +302,7 @@ impl Job {
             follows_by: job.follows_by.clone(),
             posted: job.posted,
             admissions: None,
+            shared_secret: None,
             clients_max: clients_max(open_file_limit(), job.cluster.operators.len()),
             players: None,
             timeout: job.timeout,

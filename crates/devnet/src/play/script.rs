@@ -9,6 +9,11 @@ pub trait Script: Send + Sync {
     /// In bidder order.
     fn parties(&self) -> Vec<Party>;
 
+    /// Those of all slices together, in bidder order.
+    fn everybody(&self) -> Vec<Party> {
+        self.parties()
+    }
+
     fn rounds(&self) -> u64;
 
     /// Numbered without gaps.

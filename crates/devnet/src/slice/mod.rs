@@ -252,6 +252,13 @@ impl Script for Slice {
         self.market.parties(self.index)
     }
 
+    fn everybody(&self) -> Vec<Party> {
+        let slices = 0..self.load.slices;
+        let mut parties = Vec::from_iter(slices.flat_map(|slice| self.market.parties(slice)));
+        parties.sort_unstable();
+        parties
+    }
+
     fn rounds(&self) -> u64 {
         self.market.rounds()
     }

@@ -205,6 +205,7 @@ impl Site {
             players: None,
             posted: false,
             admissions: None,
+            shared_secret: None,
             timeout: Duration::from_secs(200),
             listener: Arc::new(move |happening| match happening {
                 Happening::Closes { window, at } if window == Window::first(0) => {

@@ -1,0 +1,7 @@
+# Nation under real quotas
+
+## The questions, written before any machine was borrowed
+[2500](2500-where-nations-time-goes.md) left no run that counts: the parties had no quotas, and starved players left bids unsaved. A busy machine of 32 cores shows a profile, and no wait.
+
+1. **A quarter of Nation, on two workers an operator.** Do the default quotas serve such a market? How much of the delivery is the workers', how much the line's, and how much the players'?
+   Is a slow VM slow in every round, and do its own timers show that, so that its operator could tell? Each worker has Nation's load, so this is the smallest cluster that can say.
