@@ -217,6 +217,27 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
     assert_eq!(merged.bids_sent, whole.rows.len() as u64);
 }
 
+#[test]
+fn under_real_quotas_one_slice_of_a_load_admits_the_parties_of_all() {
+    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
+    let (dir, lane) = (dir.path(), example("lane"));
+    let cluster = dir.join("cluster.toml");
+    let _up = Running::up(bulkhead("up {}", &[&dir]));
+    let reports = [dir.join("0.json"), dir.join("1.json")];
+    let sizes = "--window 4 --auctions 30 --bids 10 --carriers 5 --shippers 7";
+    together((0..2).map(|slice| {
+        let words = format!(
+            "load {{}} --cluster {{}} --name load --slice {slice}/2 --out {{}} {sizes} --posted --real-quotas --any-network"
+        );
+        bulkhead(&words, &[&lane, &cluster, &reports[slice]])
+    }));
+    let merged = bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds();
+    let merged: RunReport = serde_json::from_str(&merged).unwrap();
+    assert_eq!(merged.auctions, 30);
+    let limits = bulkhead("admin --cluster {} limit load", &[&cluster]).succeeds();
+    assert!(limits.contains("in 8192 MiB of memory"), "{limits}");
+}
+
 /// Writes each party's bids as a CSV file, and gives the commands that upload them.
 fn uploads(workload: &Workload, home: impl Fn(Party) -> std::path::PathBuf) -> Vec<Command> {
     let mut files: BTreeMap<(Party, usize), String> = BTreeMap::new();
