@@ -173,10 +173,12 @@ def play(machine: Machine, args: Namespace) -> None:
     command = [machine.site / "bulkhead", "load", machine.site / "lane.bh", "--cluster", machine.home / "files/cluster.toml", "--name", "large"]
     command += ["--window", args.window, "--any-network", "--shards", machine.plan["workers"]]
     command += [*(f"--{key}={size}" for key, size in market.items()), *args.more]
+    # The allocator would give its free pages back after a second, and a rush would wait for fresh ones.
+    environment = {"MIMALLOC_PURGE_DELAY": "-1", **os.environ}
     for process in range(processes):
         index = players.index(machine.host) * processes + process
         own = ["--slice", f"{index}/{len(players) * processes}", "--out", machine.home / f"slice-{index}.json"]
-        machine.launch(f"load-{index}", [*command, *own])
+        machine.launch(f"load-{index}", [*command, *own], environment)
     about = {"traffic": args.workload.name} if args.workload else {"traffic": args.traffic, "times": args.times}
     (machine.home / "play.json").write_text(json.dumps(about | {"window_s": args.window}))
     machine.run_self("watcher", "watch")

@@ -12,6 +12,8 @@ from sampling import Sample
 Json = dict[str, Any]
 
 RUSH_S = 3
+# On separate machines, a run counts only if every bid that was due so long before the close is saved.
+MARGIN_S = 1
 # Five to agree on the bids, and one to the bidder (journal 132 and 134).
 HOPS_BESIDES_EXCHANGES = 6
 STEPS = {
@@ -231,5 +233,9 @@ def describe(played: Round) -> Iterator[str]:
     sent, saved = (sum(player.figures[key] for player in played.players) for key in ("bids_sent", "bids_saved"))
     moved_s = max(player.figures["close_moved_us"] for player in played.players) / 1e6
     yield f"### Round {played.number}: {saved:,} of {sent:,} bids saved" + (f", and the close moved by {moved_s:.1f} s" if moved_s else "")
+    if leads := [item for player in played.players for item in player.figures.get("unsaved_lead", {}).items()]:
+        earliest_s = max(int(micros) for micros, _ in leads) / 1e6
+        timely = sum(count for micros, count in leads if int(micros) >= MARGIN_S * 1e6)
+        yield f"The earliest unsaved bid was due {earliest_s:.2f} s before the close, and {timely:,} were due {MARGIN_S} s or more before it."
     for part in (limit, phases, requests, shares, shards, last_players):
         yield part(played)

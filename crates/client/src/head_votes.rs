@@ -4,22 +4,24 @@
 //! One such signature proves nothing. A head counts once a quorum of different operators have
 //! signed that very head, whether each has sent its own signature or somebody shows them all.
 
-use crate::Error;
+use crate::{CheckedSignatures, Error};
 use bulkhead_primitives::{Certificate, OperatorId, Roster, Signed, Window};
 use bulkhead_protocol::results::{Head, SignedHead};
 use std::collections::BTreeMap;
 
 pub(crate) struct HeadVotes {
     window: Window,
+    checked: CheckedSignatures,
     /// Each operator's latest, checked.
     votes: BTreeMap<OperatorId, Signed<Head>>,
     certificate: Option<Certificate<Head>>,
 }
 
 impl HeadVotes {
-    pub fn new(window: Window) -> Self {
+    pub fn new(window: Window, checked: CheckedSignatures) -> Self {
         Self {
             window,
+            checked,
             votes: BTreeMap::new(),
             certificate: None,
         }
@@ -79,7 +81,10 @@ impl HeadVotes {
             signature,
         };
         // An operator sends the same signature with every answer, and it is checked only once.
-        if signer != from || self.votes.get(&signer) == Some(&vote) || !vote.verify(roster) {
+        if signer != from
+            || self.votes.get(&signer) == Some(&vote)
+            || !self.checked.verify(&vote, roster)
+        {
             return None;
         }
         self.votes.insert(signer, vote);
@@ -138,7 +143,7 @@ mod tests {
 
     #[test]
     fn it_takes_five_different_operators_on_one_head() {
-        let mut votes = HeadVotes::new(WINDOW);
+        let mut votes = HeadVotes::new(WINDOW, CheckedSignatures::default());
         for signer in [0, 1, 2, 3, 3, 0] {
             assert!(!certifies(&mut votes, signer, &signed(&head(1), &[signer])));
         }
@@ -163,7 +168,7 @@ mod tests {
 
     #[test]
     fn a_whole_certificate_is_taken_from_anyone_but_only_for_its_window() {
-        let mut votes = HeadVotes::new(WINDOW);
+        let mut votes = HeadVotes::new(WINDOW, CheckedSignatures::default());
         let earlier = Head {
             window: Window { round: 2, ..WINDOW },
             ..head(1)
@@ -188,7 +193,7 @@ mod tests {
 
     #[test]
     fn only_a_second_quorum_is_a_fork() {
-        let mut votes = HeadVotes::new(WINDOW);
+        let mut votes = HeadVotes::new(WINDOW, CheckedSignatures::default());
         assert!(certifies(
             &mut votes,
             0,

@@ -48,10 +48,10 @@ impl Opener {
         let fetching = async move { drop(bidder.pad_keys(epoch, BTreeSet::new).await) };
         Self {
             _fetching_pad_keys: client.0.host.spawn(fetching),
+            votes: Mutex::new(HeadVotes::new(window, client.0.checked.clone())),
             client,
             window,
             output_keys,
-            votes: Mutex::new(HeadVotes::new(window)),
         }
     }
 

@@ -69,6 +69,9 @@ pub struct Figures {
     /// One sample for each party and stage.
     #[serde(default)]
     pub close_to_party: Waits,
+    /// By the clock, one sample for each bid that was not saved: how long before the close it was due.
+    #[serde(default)]
+    pub unsaved_lead: Waits,
     /// The furthest that any client was told that a close had moved.
     pub close_moved_us: u64,
     /// Samples at an even pace, from each process that played parties.
@@ -85,6 +88,7 @@ impl Figures {
         self.receipt.add(&other.receipt);
         self.close_to_result.add(&other.close_to_result);
         self.close_to_party.add(&other.close_to_party);
+        self.unsaved_lead.add(&other.unsaved_lead);
         self.lag.add(&other.lag);
         self.close_moved_us = self.close_moved_us.max(other.close_moved_us);
     }

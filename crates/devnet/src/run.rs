@@ -11,7 +11,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_audit::PublicRecord;
-use bulkhead_client::{Admin, Event, Fate};
+use bulkhead_client::{Admin, CheckedSignatures, Event, Fate};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Host, Runtime, Threads, open_file_limit};
 use bulkhead_primitives::{OperatorId, SecretKey, Time};
@@ -346,6 +346,7 @@ impl Run {
             posted: self.posted,
             admissions: self.admissions,
             shared_secret: None,
+            checked: CheckedSignatures::shared(),
             clients_max: clients_max(open_file_limit(), scene.admin.committee().size()),
             players: self.hiring(director, scratch),
             timeout: self.timeout,

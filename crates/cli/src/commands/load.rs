@@ -7,7 +7,7 @@ use crate::{
     values::seconds,
 };
 use anyhow::{Context, Result};
-use bulkhead_client::Admin;
+use bulkhead_client::{Admin, CheckedSignatures};
 use bulkhead_devnet::{
     local,
     play::{Happening, Hiring, Play, PlayedRound, Script, clients_max, play},
@@ -228,6 +228,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         posted: arguments.posted,
         admissions: arguments.habits.admissions(),
         shared_secret,
+        checked: CheckedSignatures::shared(),
         timeout: arguments.timeout,
         listener: Arc::new(|happening| match happening {
             Happening::Step(what) => eprintln!("{what}"),

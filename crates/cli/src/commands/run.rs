@@ -127,7 +127,8 @@ pub struct Habits {
 
 impl Habits {
     pub fn admissions(&self) -> Option<Admissions> {
-        self.real_quotas.then_some(super::admin::admit_with_defaults)
+        self.real_quotas
+            .then_some(super::admin::admit_with_defaults)
     }
 
     pub fn follows_by(&self, interface: &Interface) -> Result<Option<Range<usize>>> {

@@ -2,6 +2,7 @@
 
 use super::{names::OrdersBySheet, records::JournalRecord};
 use crate::{
+    CheckedSignatures,
     known_shards::KnownShards,
     later_key::{FormerPadKeys, is_of_present_key},
     observer::Event,
@@ -39,6 +40,7 @@ pub(crate) struct Identity {
     pub shards: Arc<KnownShards>,
     pub rules: FetchedRules,
     pub roster: LiveRoster,
+    pub checked: CheckedSignatures,
 }
 
 impl Identity {

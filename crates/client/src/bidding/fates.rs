@@ -251,7 +251,12 @@ impl Fates {
     ) {
         let needy = self.needing(operator, &receipt);
         // A receipt counts for its sender, so a cheater must not pass on another's as its own.
-        let is_valid = || receipt.promise.signer == operator && receipt.verify(&context.me.roster);
+        let is_valid = || {
+            let me = &context.me;
+            receipt.promise.signer == operator
+                && receipt.is_covered()
+                && me.checked.verify(&receipt.promise, &me.roster)
+        };
         let valid = (!needy.is_empty()).then(is_valid);
         context.report(Event::Receipt {
             operator,

@@ -114,6 +114,7 @@ async fn start_client(play: &Play, party: Party, key: SecretKey) -> Result<Clien
     let config = Config {
         keep_rounds: 1,
         engine: Some(play.engine.clone()),
+        checked: play.checked.clone(),
         observer: Some(Arc::new(move |party, event| {
             listener(Happening::Client { party, event })
         })),

@@ -21,11 +21,13 @@ pub use script::{Company, Round, Script};
 
 use crate::report::Figures;
 use anyhow::{Context, Result};
-use bulkhead_client::{Admin, Event, Published};
+use bulkhead_client::{Admin, CheckedSignatures, Event, Published};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Host, Rng};
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, PublicKey, SecretKey, Time, Window};
+use bulkhead_primitives::{
+    AuctionId, DeploymentId, Digest, Party, PublicKey, SecretKey, Time, Window,
+};
 use bulkhead_protocol::{
     admin::Request,
     circuits::Cost,
@@ -75,6 +77,8 @@ pub struct Play {
     pub admissions: Option<Admissions>,
     /// What the parties' keys follow from, so that one slice can admit those of all. Without it they are random.
     pub shared_secret: Option<Digest>,
+    /// For all the clients of this process.
+    pub checked: CheckedSignatures,
     /// How many clients may run at once. If there are more parties, some take turns.
     pub clients_max: usize,
     /// Other processes, which then play every party but the first. Only by the clock.
@@ -161,8 +165,11 @@ pub async fn play(
     let deployment = play
         .step("deploying the program", play.deploy(&*script))
         .await?;
-    play.step("admitting the bidders", play.admit(deployment, &*script, &keys))
-        .await?;
+    play.step(
+        "admitting the bidders",
+        play.admit(deployment, &*script, &keys),
+    )
+    .await?;
     let first_key = keys[0].1.public().clone();
     // An auction may concern nobody, and the first party must hear of each.
     if !play.interface().outputs_to_all() {

@@ -157,7 +157,11 @@ impl Play {
         loop {
             let ledger = bulkhead_audit::fetch_ledger(&self.admin).await?;
             let key_of = |party| Some(&ledger.deployment(deployment)?.admission(party)?.key);
-            if let Some(admitted) = keys.iter().map(|(party, _)| key_of(*party)).collect::<Option<Vec<_>>>() {
+            if let Some(admitted) = keys
+                .iter()
+                .map(|(party, _)| key_of(*party))
+                .collect::<Option<Vec<_>>>()
+            {
                 let ours = keys.iter().map(|(_, key)| key.public());
                 anyhow::ensure!(
                     ours.eq(admitted),

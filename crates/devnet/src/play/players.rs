@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{history::History, local::Launcher, run::client_threads};
 use anyhow::{Context, Result, bail};
-use bulkhead_client::{Admin, Event, Fate};
+use bulkhead_client::{Admin, CheckedSignatures, Event, Fate};
 use bulkhead_host::{Host, Runtime, Threads, open_file_limit};
 use bulkhead_primitives::{DeploymentId, Party, SecretKey};
 use bulkhead_protocol::{genesis::Cluster, motion::Program, sheet::SheetId};
@@ -303,6 +303,7 @@ impl Job {
             posted: job.posted,
             admissions: None,
             shared_secret: None,
+            checked: CheckedSignatures::shared(),
             clients_max: clients_max(open_file_limit(), job.cluster.operators.len()),
             players: None,
             timeout: job.timeout,

@@ -42,6 +42,8 @@ pub(super) struct Bidding {
     /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
     /// A histogram for each party would take far more memory.
     waits: Vec<(Duration, u64)>,
+    /// By the clock: how long before the close some bids were due that were not saved, and how many.
+    unsaved: Vec<(Duration, u64)>,
     pub close_moved: Duration,
     pub last_verdict: Option<Time>,
 }
@@ -71,7 +73,8 @@ pub(super) async fn bid(
         {
             moment.push(row);
         }
-        bidding.bids_sent += moment.len() as u64;
+        let bids = moment.len();
+        bidding.bids_sent += bids as u64;
         let mut turn = None;
         if play.chooses_versions {
             turn = Some(sequence.turn(&moment).await?);
@@ -92,10 +95,12 @@ pub(super) async fn bid(
                 let due = opens + Duration::from_micros(micros.try_into().unwrap_or(u64::MAX));
                 play.host.sleep_until_wall_clock(due).await;
                 let submitting = submit(due);
-                Either::Right(
-                    play.host
-                        .spawn(async move { submitting.await?.settle().await }),
-                )
+                Either::Right(play.host.spawn(async move {
+                    let mut settled = submitting.await?.settle().await?;
+                    let unsaved = (bids - settled.saved.len()) as u64;
+                    settled.unsaved = (unsaved > 0).then(|| ((opens + lasts).since(due), unsaved));
+                    Ok(settled)
+                }))
             }
         });
         let is_full =
@@ -236,6 +241,8 @@ struct Settled {
     sheets: u64,
     /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
     waits: Vec<(Duration, u64)>,
+    /// See [`Bidding::unsaved`].
+    unsaved: Option<(Duration, u64)>,
     last_verdict: Option<Time>,
 }
 
@@ -274,6 +281,7 @@ impl Bidding {
         self.saved.extend(moment.saved);
         self.sheets_sent += moment.sheets;
         self.waits.extend(moment.waits);
+        self.unsaved.extend(moment.unsaved);
         self.last_verdict = self.last_verdict.max(moment.last_verdict);
     }
 
@@ -284,6 +292,7 @@ impl Bidding {
             sum.bids_sent += part.bids_sent;
             sum.sheets_sent += part.sheets_sent;
             sum.waits.extend(part.waits);
+            sum.unsaved.extend(part.unsaved);
             sum.close_moved = sum.close_moved.max(part.close_moved);
             sum.last_verdict = sum.last_verdict.max(part.last_verdict);
         }
@@ -300,6 +309,9 @@ impl Bidding {
         for &(wait, bids) in &self.waits {
             figures.bids_saved += bids;
             figures.receipt.note(wait, bids);
+        }
+        for &(lead, bids) in &self.unsaved {
+            figures.unsaved_lead.note(lead, bids);
         }
         figures
     }

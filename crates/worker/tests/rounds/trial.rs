@@ -206,6 +206,7 @@ impl Site {
             posted: false,
             admissions: None,
             shared_secret: None,
+            checked: Default::default(),
             timeout: Duration::from_secs(200),
             listener: Arc::new(move |happening| match happening {
                 Happening::Closes { window, at } if window == Window::first(0) => {

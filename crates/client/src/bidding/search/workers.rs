@@ -58,6 +58,7 @@ impl Workers {
         let shards = crate::known_shards::KnownShards::default();
         shards.believe_rules(self.ledger.deployments()[0].rules().versions());
         Identity {
+            checked: Default::default(),
             rules: FetchedRules::new(Rule::new(self.ledger.deployments()[0].program.clone())),
             shards: shards.into(),
             key: bidder_key(PARTY),
