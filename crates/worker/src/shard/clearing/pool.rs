@@ -224,9 +224,8 @@ impl Pool<'_> {
             .clone();
         let last_bids = demand.loads.values().next_back().map_or(0, Load::all_bids);
         let burst_bids = BURST_FACTOR * demand.usual_load().map_or(0, Load::all_bids);
-        let usual = demand.usage;
         self.forecast.last_bids = last_bids as u64;
-        self.forecast.last_usage = usual.clone();
+        self.forecast.last_usage = demand.usage;
         let mut burst = estimate_burst(live, engine, self.forecast.host).await;
         let mut wanted = demand.at_most.scaled(11, 10);
         let mut reserve = Reserve::default();
@@ -250,11 +249,11 @@ impl Pool<'_> {
             };
             let expected_bids = last_bids.max(self.forecast.bids as usize);
             self.want(&wanted, expected_bids, spare, burst_bids);
-            // The allocator has kept what the last round used.
             let opened_bits = self.forecast.usage.opened_bits();
-            let new_bits = opened_bits.saturating_sub(usual.opened_bits());
             let room_bytes = self.clearing.bytes_before_the_close() / 16;
-            reserve.grow(&worker.host, new_bits.min(room_bytes)).await;
+            reserve
+                .grow(&worker.host, opened_bits.min(room_bytes))
+                .await;
             worker.host.sleep(REVIEW.max(gathering_pause(live))).await;
         }
     }
@@ -476,13 +475,14 @@ fn is_rush(live: &WindowTask) -> bool {
 
 /// Memory that has been touched, and goes back to the allocator at the close for the computation to
 /// find there. The kernel takes longer to hand over a fresh page than the computation takes to fill
-/// it.
+/// it. What the last computation has freed is not enough, since results and new sheets have taken some of that.
 #[derive(Default)]
 struct Reserve(Vec<Vec<u8>>);
 
 impl Reserve {
-    const PIECE_BYTES: usize = 31 << 20;
-    const PIECES_MAX: u64 = 8;
+    /// Small enough for the gaps that the allocator has, so that those count.
+    const PIECE_BYTES: usize = 4 << 20;
+    const PIECES_MAX: u64 = 80;
 
     /// The computation takes about a byte for each bit that it opens.
     async fn grow(&mut self, host: &Host, bytes: u64) {
