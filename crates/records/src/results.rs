@@ -297,6 +297,13 @@ impl Results {
     }
 
     pub(crate) fn place_of(&self, auction: AuctionId) -> Option<u32> {
+        // Without groups a shard has the auctions of one remainder, and a division spares the search.
+        if let [first, second, ..] = self.numbers[..]
+            && let Some(place) = auction.checked_div(second.wrapping_sub(first))
+            && self.numbers.get(place as usize) == Some(&auction)
+        {
+            return Some(place);
+        }
         Some(self.numbers.binary_search(&auction).ok()? as u32)
     }
 
