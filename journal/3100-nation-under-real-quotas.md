@@ -5,3 +5,6 @@
 
 1. **A quarter of Nation, on two workers an operator.** Do the default quotas serve such a market? How much of the delivery is the workers', how much the line's, and how much the players'?
    Is a slow VM slow in every round, and do its own timers show that, so that its operator could tell? Each worker has Nation's load, so this is the smallest cluster that can say.
+2. **Written after that run: the same, with a spare for each operator.** Are later rounds as fast as the first once their pages are touched beforehand? What is left of the players' share?
+   Does a worker that other programs keep slow lose its shard, and is the next round then as fast as any? Fresh pages and busy hosts cost what they do only on these VMs.
+3. **Do 980 workers still clear a round as processes, under real quotas and with two liars?** They need about 70 GB, so each operator gets one VM of eight cores.

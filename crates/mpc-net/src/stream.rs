@@ -154,6 +154,10 @@ impl Stream {
         self.exchanges
     }
 
+    pub fn host(&self) -> &bulkhead_host::Host {
+        &self.shared.context.host
+    }
+
     pub fn waited(&self) -> Waited {
         self.waited
     }

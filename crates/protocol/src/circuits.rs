@@ -62,7 +62,7 @@ impl Network {
     }
 }
 
-/// One worker's own account of its computing. Nobody signs it, and nothing is decided by it.
+/// One worker's own account of its computing. Nobody signs it, and no result depends on it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Computing {
     /// For each shard that has one, the earliest window that this worker cannot compute.
@@ -72,6 +72,21 @@ pub struct Computing {
     /// For each shard that has had bids here, the bytes that a window like its latest ones sends to
     /// each peer.
     pub demands: Vec<(DeploymentId, u16, u64)>,
+    /// For each shard, the latest windows that this process has computed.
+    pub paces: Vec<Pace>,
+}
+
+/// How fast one worker has computed one shard of a window.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    pub shard: Shard,
+    /// The time of all its streams together, less what they have waited for peers and triples.
+    pub busy: Duration,
+    pub and_gates: u64,
+}
+
+impl Pace {
+    pub const WINDOWS_KEPT: usize = 2;
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

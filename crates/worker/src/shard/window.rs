@@ -30,7 +30,7 @@ use bulkhead_mpc_net::{Computation, Leftovers};
 use bulkhead_primitives::{Window, codec};
 use bulkhead_protocol::{
     admin::Word,
-    circuits::Circuits,
+    circuits::{Circuits, Pace},
     feed::Report,
     incarnation::{Incarnation, Scope},
     ledger::{BACKLOG_ROUNDS, WindowState},
@@ -353,6 +353,11 @@ impl WindowTask {
             .entry((self.server.deployment, self.server.index))
             .or_default()
             .add(computed.cost);
+        worker.note_pace(Pace {
+            shard: computed.cleared.shard,
+            busy: computed.busy,
+            and_gates: computed.cost.and_gates,
+        });
         worker.report_computing();
     }
 

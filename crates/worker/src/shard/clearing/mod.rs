@@ -71,6 +71,8 @@ pub struct Computed {
     pub cleared: ShardResult,
     pub bids: u64,
     pub cost: Cost,
+    /// See [`Pace::busy`](bulkhead_protocol::circuits::Pace::busy).
+    pub busy: Duration,
     /// Where the next window can go on in the stock.
     pub continuation: Option<Continuation>,
 }
@@ -558,6 +560,7 @@ async fn evaluate(
         mut loads,
         bids,
         cost,
+        busy,
         positions,
     } = whole;
     loads.end_runs(&listed, run_ends);
@@ -597,6 +600,7 @@ async fn evaluate(
         cleared,
         bids,
         cost,
+        busy,
         continuation,
     })
 }

@@ -20,7 +20,7 @@ use bulkhead_protocol::{
     salt::ShardSalt,
 };
 use bytes::Bytes;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// What must outlive the window, although no auction of it writes that.
 pub struct LeftOver {
@@ -41,6 +41,7 @@ pub struct Part {
     pub loads: LoadRecord,
     pub bids: u64,
     pub cost: Cost,
+    pub busy: Duration,
     pub positions: Positions,
 }
 
@@ -53,6 +54,7 @@ impl Part {
         self.loads = next.loads;
         self.bids += next.bids;
         self.cost.add(next.cost);
+        self.busy += next.busy;
         self.positions.merge(&next.positions);
     }
 
@@ -77,6 +79,8 @@ pub async fn run_stream(
     lots: Vec<UnresolvedBatch>,
     left_over: Option<LeftOver>,
 ) -> Result<Part, CannotCompute> {
+    let host = stream.host().clone();
+    let start = host.now();
     let window = shard.window;
     let tells_awards = engine.interface().award_output().is_some();
     let levels = result_view::levels_for(engine.recipients_max());
@@ -136,6 +140,8 @@ pub async fn run_stream(
     };
     part.positions = stream.positions();
     let waited = stream.waited();
+    let took = host.now().since(start);
+    part.busy = took.saturating_sub(waited.for_peers + waited.for_triples);
     tracing::debug!(
         %shard,
         stream = stream.number(),
