@@ -8,3 +8,4 @@
 2. **Written after that run: the same, with a spare for each operator.** Are later rounds as fast as the first once their pages are touched beforehand? What is left of the players' share?
    Does a worker that other programs keep slow lose its shard, and is the next round then as fast as any? Fresh pages and busy hosts cost what they do only on these VMs.
 3. **Do 980 workers still clear a round as processes, under real quotas and with two liars?** They need about 70 GB, so each operator gets one VM of eight cores.
+   **Written after that run failed:** all of an operator's 140 shards shared one tunnel there. Do they clear a round on one VM of 32 cores, on loopback?
