@@ -83,7 +83,10 @@ fn key(number: u32) -> SecretKey {
 fn main() -> Result<()> {
     let words = Vec::from_iter(std::env::args().skip(1));
     let number = |index: usize| -> Result<u32> {
-        Ok(words.get(index).context("an argument is missing")?.parse()?)
+        Ok(words
+            .get(index)
+            .context("an argument is missing")?
+            .parse()?)
     };
     let numbers = number(0)?..number(0)? + number(1)?;
     let Some(site) = words.get(2).map(Path::new) else {
@@ -150,7 +153,11 @@ async fn play(
             carrier -= carrier % 10;
         }
         let (id, frames) = carriers[carrier].sign(&roster, &mut random);
-        sheets.push(Signed { id, carrier, frames });
+        sheets.push(Signed {
+            id,
+            carrier,
+            frames,
+        });
     }
     let span = Duration::from_secs(seconds.into());
     let start = close - span;
@@ -260,7 +267,8 @@ impl Tally {
         let (ids, is_receipt) = match reply {
             Reply::Receipt(receipt) => {
                 let promise = &receipt.promise;
-                let is_known = !(self.verified).insert((promise.statement.sheets, promise.signature));
+                let is_known =
+                    !(self.verified).insert((promise.statement.sheets, promise.signature));
                 let is_signed = is_known || promise.verify(&self.roster);
                 ensure!(is_signed && receipt.is_covered(), "a receipt is false");
                 (receipt.sheets.iter().map(|(_, id)| *id).collect(), true)

@@ -67,27 +67,28 @@ pub fn pair(
     b: (&Port, &PublicKey),
     kind: LinkKind,
 ) -> (Connection, Connection) {
-    let end = |port: &Port, (far, peer): (&Port, &PublicKey), inward: &Arc<Pipe>, outward: &Arc<Pipe>| {
-        let route = Route {
-            port: port.clone(),
-            far: far.clone(),
-            pipe: outward.clone(),
-            back: inward.clone(),
-            resets: port.wires.resets_between(&port.machine, &far.machine),
-        };
-        Connection {
-            peer: peer.clone(),
-            kind,
-            reader: Box::new(Inward {
+    let end =
+        |port: &Port, (far, peer): (&Port, &PublicKey), inward: &Arc<Pipe>, outward: &Arc<Pipe>| {
+            let route = Route {
                 port: port.clone(),
-                pipe: inward.clone(),
-                back: route.clone(),
-                timer: None,
-                last_arrival: None,
-            }),
-            writer: Box::new(Outward(route)),
-        }
-    };
+                far: far.clone(),
+                pipe: outward.clone(),
+                back: inward.clone(),
+                resets: port.wires.resets_between(&port.machine, &far.machine),
+            };
+            Connection {
+                peer: peer.clone(),
+                kind,
+                reader: Box::new(Inward {
+                    port: port.clone(),
+                    pipe: inward.clone(),
+                    back: route.clone(),
+                    timer: None,
+                    last_arrival: None,
+                }),
+                writer: Box::new(Outward(route)),
+            }
+        };
     let there = Arc::default();
     let back = Arc::default();
     (end(a.0, b, &back, &there), end(b.0, a, &there, &back))

@@ -19,9 +19,7 @@
 
 use bulkhead_host::{
     Host, LinkKind, LinkReport,
-    backend::{
-        Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Tcp, Writer,
-    },
+    backend::{Acceptor, Attempt, Backends, Connection, Network, Poller, Reader, Tcp, Writer},
 };
 use bulkhead_primitives::{PublicKey, SecretKey};
 use bytes::Bytes;

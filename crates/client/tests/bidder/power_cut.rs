@@ -18,11 +18,11 @@ use bulkhead_simulator::{
 use bytes::Bytes;
 use std::{
     io,
-    task::{Context, Poll},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    task::{Context, Poll},
     time::Duration,
 };
 

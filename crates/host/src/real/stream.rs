@@ -299,7 +299,8 @@ impl Outward {
 
     /// Encrypts and writes the gathered bytes, and then the large piece.
     async fn flush(&mut self, gathered: &mut Vec<u8>, large: &[u8]) -> io::Result<()> {
-        self.traffic.add(gathered.len() + large.len(), &self.upgrade);
+        self.traffic
+            .add(gathered.len() + large.len(), &self.upgrade);
         self.session.lock().writer().write_all(gathered)?;
         self.session.lock().writer().write_all(large)?;
         gathered.clear();
