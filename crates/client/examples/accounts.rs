@@ -12,7 +12,7 @@ use bulkhead_protocol::{
     ledger::{Entry, Ledger, Snapshot},
     limits::Capacity,
     motion::Change,
-    registry::Lookup,
+    registry::{Lookup, Onlooker},
 };
 use std::time::{Duration, Instant};
 
@@ -126,8 +126,14 @@ fn main() {
         ledger.directory(
             &ledger.deployments()[1],
             &Lookup::ChangedAfter(0),
-            bulkhead_protocol::registry::Onlooker::Other,
+            Onlooker::Other,
         )
     });
     println!("that page: {} bytes", codec::encode(&page).len());
+    for text in ["ortiz", "MC-1"] {
+        time(&format!("a search for {text}"), || {
+            let search = Lookup::Search(text.into());
+            ledger.directory(&ledger.deployments()[1], &search, Onlooker::Other)
+        });
+    }
 }
