@@ -104,4 +104,6 @@ pub struct Heartbeat {
     pub view: Option<View>,
     /// The last vote that I had from you, in case your disk has forgotten it.
     pub your_vote: Option<Bytes>,
+    /// About how long each vote of mine waits for my disk.
+    pub flush_time: Duration,
 }

@@ -8,7 +8,7 @@
 //!
 //! - while there is work, once for each span of *timeout*: a round trip (the entry's way to the
 //!   leader, and the block's way back) and a margin. The margin is for jitter, for flushes and for
-//!   busy processors. A leader whose block has come is alive, and gets a margin more;
+//!   busy processors, and peers say how long their flushes take. A leader whose block has come is alive, and gets a margin more;
 //! - sooner in the view after the first that failed. Its leader has the entries already, so it gets
 //!   one hop and the margin, or the margin alone if it did not even vote against that view;
 //! - at once, work or no work, if the leader looks dead or slow, so an idle log waits at a good
@@ -194,11 +194,16 @@ impl Pacemaker {
     }
 
     /// On a steady network a quarter of a round trip, and on an unsteady one up to a whole.
-    fn margin(&self, RoundTrips { shortest, longest }: RoundTrips) -> Duration {
+    fn margin(&self, round_trips: RoundTrips) -> Duration {
+        let RoundTrips {
+            shortest,
+            longest,
+            flush_time,
+        } = round_trips;
         let jitter = longest.saturating_sub(shortest).saturating_mul(2);
         let for_network = jitter.clamp(shortest / 4, shortest);
         for_network
-            .saturating_add(2 * self.flush)
+            .saturating_add(2 * self.flush.max(flush_time))
             .saturating_add(self.timing.slack)
     }
 
@@ -306,6 +311,7 @@ mod tests {
         round_trips: RoundTrips {
             shortest: Duration::ZERO,
             longest: Duration::ZERO,
+            flush_time: Duration::ZERO,
         },
     };
     const BUSY: PacemakerInput = PacemakerInput {
@@ -388,7 +394,11 @@ mod tests {
             let shortest = Duration::from_millis(60);
             let longest = Duration::from_millis(longest_ms);
             pace()
-                .least_timeout(RoundTrips { shortest, longest })
+                .least_timeout(RoundTrips {
+                    shortest,
+                    longest,
+                    ..IDLE.round_trips
+                })
                 .as_millis()
         };
         assert_eq!([60, 75, 500].map(timeout_ms), [87, 102, 132]);

@@ -17,6 +17,8 @@ const EARLY_FRAMES_MAX: usize = 32;
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 /// Longer than any round trip over which a link can be made.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(15);
+/// No longer flush is allowed for. A cheater whose vote is needed can claim this much.
+const FLUSH_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct Peers {
     committee: Committee,
@@ -30,12 +32,15 @@ pub(crate) struct Peers {
 pub(crate) struct RoundTrips {
     pub shortest: Duration,
     pub longest: Duration,
+    /// How long the slowest disk of the quickest quorum holds a vote up.
+    pub flush_time: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct Peer {
     pub tip: Option<View>,
     pub voting: bool,
+    pub flush_time: Duration,
     pub last_vote: Option<Bytes>,
     /// When that came.
     pub last_voted: Instant,
@@ -150,7 +155,12 @@ impl Peers {
             .is_some_and(|wait| wait < ANSWER_TIME_MAX)
     }
 
-    pub fn round_trips(&self) -> RoundTrips {
+    pub fn round_trips(&self, own_flush_time: Duration) -> RoundTrips {
+        let voters = self.peers.values().filter(|peer| peer.voting);
+        let mut flush_times = Vec::from_iter(voters.map(|peer| peer.flush_time));
+        flush_times.push(own_flush_time);
+        flush_times.sort_unstable();
+        let needed = flush_times.get(self.committee.quorum() - 1);
         let longest = self
             .peers
             .values()
@@ -158,6 +168,7 @@ impl Peers {
         RoundTrips {
             shortest: self.round_trip(),
             longest: self.slowest_needed(longest).unwrap_or_default(),
+            flush_time: needed.map_or(Duration::ZERO, |it| FLUSH_TIME_MAX.min(*it)),
         }
     }
 

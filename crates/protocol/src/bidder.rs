@@ -12,7 +12,7 @@ use crate::{
     facts_appeal::{FactsAppeal, FactsRuling},
     filter::Filter,
     genesis::Genesis,
-    incarnation::{NewIncarnation, Scope},
+    incarnation::{Incarnation, NewIncarnation, Scope},
     input_schema::InputSchema,
     ledger::{Deployment, FormerKey, OPEN_ROUNDS},
     limits::Quota,
@@ -360,9 +360,8 @@ pub enum Reply {
         /// `None` if the operator has forgotten the round.
         auctions: Option<u32>,
     },
-    /// Comes unasked, after the welcome if it is another worker, and whenever it changes: the address
-    /// of the worker that takes the party's sheets. It is advice, since any gateway relays.
-    Home(String),
+    /// Comes unasked, after the welcome and whenever it changes. It is advice, since any gateway relays.
+    Directions(Directions),
     Voucher {
         shard: Shard,
         auction: AuctionId,
@@ -393,6 +392,23 @@ pub enum Reply {
         request: u32,
     },
     IsAuditor(bool),
+}
+
+/// Which workers take a party's sheets, as far as one gateway knows.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directions {
+    /// The party's intake shard in the first open window.
+    pub shard: u16,
+    /// One for each operator.
+    pub homes: Vec<ShardHome>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardHome {
+    /// Empty if it is not known.
+    pub address: String,
+    /// The operator's latest in the shard, by the gateway's ledger.
+    pub incarnation: Incarnation,
 }
 
 /// One operator's answer to `Watch`. When all is well there is one, which speaks for every shard.

@@ -24,6 +24,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// No longer address of a peer's worker is passed on.
+pub const ADDRESS_BYTES_MAX: usize = 260;
+
 /// From the control node. Holds seeds, so it cannot be printed.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Feed {

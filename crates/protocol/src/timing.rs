@@ -83,6 +83,10 @@ pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
 /// After this long a silent link is given up, and a control node that hears no quorum takes itself
 /// for cut off.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+/// A worker that has a spare gives a sign of life this often.
+pub const SPARED_HEARTBEAT: Duration = Duration::from_millis(250);
+/// If rounds wait for a worker that has been silent for this long, its spare takes over.
+pub const TAKE_OVER_AFTER: Duration = Duration::from_millis(1500);
 /// How often a worker asks its counterparts in each shard for a sign of life.
 pub const REACH_PROBE: Duration = Duration::from_secs(2);
 /// A worker that too few of them have answered for this long says that it does not serve the shard.

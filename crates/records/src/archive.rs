@@ -23,6 +23,7 @@ use crate::{
     record::EncodedRecord,
     record_reader::{CarryReader, Query},
     results::{ResultIndex, Results},
+    turns::Turns,
     watch::Watch,
     watchers::{self, Watchers},
 };
@@ -35,10 +36,9 @@ use bulkhead_protocol::{
     results::{Attestation, Publication},
     timing,
 };
-use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Weak},
+    sync::Arc,
 };
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
@@ -117,10 +117,9 @@ pub struct Archive {
     pub queries: QueryQueue<Query>,
     pub piece_queries: QueryQueue<PieceQuery>,
     pub cold_queries: QueryQueue<ColdQuery>,
-    /// A window may come from a peer and from the cold store at once.
-    storing_fetched: tokio::sync::Mutex<()>,
-    /// For each record whose journal some task has open, or waits to open.
-    turns: Mutex<BTreeMap<Window, Weak<tokio::sync::Mutex<()>>>>,
+    /// A window may come from several peers and from the cold store at once.
+    storing_fetched: Turns,
+    turns: Turns,
 }
 
 struct ArchiveState {
@@ -209,7 +208,7 @@ impl Archive {
             piece_queries: QueryQueue::default(),
             cold_queries: QueryQueue::default(),
             storing_fetched: Default::default(),
-            turns: Mutex::default(),
+            turns: Turns::default(),
         })
     }
 
@@ -295,15 +294,7 @@ impl Archive {
 
     /// Hold this while the window's record is open. A journal cannot be opened twice at once.
     pub async fn take_turn(&self, window: Window) -> OwnedMutexGuard<()> {
-        let turn = {
-            let mut turns = self.turns.lock();
-            turns.retain(|_, turn| turn.strong_count() > 0);
-            let turn = turns.get(&window).and_then(Weak::upgrade);
-            let turn = turn.unwrap_or_default();
-            turns.insert(window, Arc::downgrade(&turn));
-            turn
-        };
-        turn.lock_owned().await
+        self.turns.take(window).await
     }
 
     pub fn count_on_disk(&self) -> usize {
@@ -538,7 +529,10 @@ impl Archive {
 
     /// Stores the record of a window that is not live.
     pub async fn store_fetched(&self, record: EncodedRecord) -> Result<(), DiskError> {
-        let _alone = self.storing_fetched.lock().await;
+        let _alone = self.storing_fetched.take(record.shard.window).await;
+        if self.is_on_disk(record.shard.window) {
+            return Ok(());
+        }
         let (unfinished, _) = self
             .host
             .open_journal(&intake_journal(record.shard))

@@ -10,11 +10,12 @@
 //! | who may read what | `audience`, `counterparties` |
 //! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], [`news`], `news_index`, `page_index`, `long_page` |
 //! | making vouchers | `vouching` |
-//! | fetching what is missing | [`state_sync`], `voucher_transfer`, [`handover`], `losses` |
+//! | fetching what is missing | [`state_sync`], `batches`, `voucher_transfer`, [`handover`], `losses` |
 
 pub mod archive;
 pub mod askers;
 mod audience;
+mod batches;
 mod cold;
 pub mod cold_holdings;
 pub mod cold_layout;
@@ -36,12 +37,14 @@ pub mod rules;
 mod scrub;
 mod shard;
 pub mod state_sync;
+mod turns;
 pub mod voucher_store;
 mod voucher_transfer;
 mod vouching;
 pub mod watch;
 mod watchers;
 
+pub use batches::{BATCH_WINDOWS_MAX, ShortRecord};
 pub use message::RecordMessage;
 pub use shard::{Records, Server, Setting};
 pub use vouching::VouchingMessage;

@@ -1,6 +1,6 @@
 //! What a shard's counterparts tell each other about its records.
 
-use crate::{Records, VouchingMessage, piece_reader::PieceQuery};
+use crate::{Records, ShortRecord, VouchingMessage, piece_reader::PieceQuery};
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
     record::{FIRST_PROBE, Piece},
@@ -22,12 +22,19 @@ pub enum RecordMessage {
     VoucherPage(Window, Option<VoucherPage>),
     /// Answers a probe for a record from before a disaster.
     MayBeCold(Window),
+    WantBatch(Vec<Window>),
+    /// Some of those windows.
+    Batch(Vec<ShortRecord>),
 }
 
 impl Records {
     /// Whether it brings bytes that we have asked this peer for. Those cost the peer nothing.
     pub fn wants(&self, from: OperatorId, message: &RecordMessage) -> bool {
-        matches!(message, RecordMessage::Piece(piece) if self.downloads.wants(from, piece))
+        match message {
+            RecordMessage::Piece(piece) => self.downloads.wants(from, piece),
+            RecordMessage::Batch(_) => self.batches.awaits(from),
+            _ => false,
+        }
     }
 
     /// It never waits, and keeps a bounded amount for each peer.
@@ -41,6 +48,8 @@ impl Records {
                 self.archive.ask_for_piece(window, query);
             }
             RecordMessage::Piece(piece) => self.downloads.deliver(from, piece),
+            RecordMessage::WantBatch(windows) => self.batches.hear_question(from, windows),
+            RecordMessage::Batch(batch) => self.batches.hear_answer(from, batch),
             RecordMessage::MayBeCold(window) => self.hear_claim(from, window),
             RecordMessage::Vouching(window, message) => self.take_vouching(from, window, message),
             RecordMessage::WantVoucherPage(window, number) => {

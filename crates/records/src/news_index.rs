@@ -10,6 +10,7 @@ use crate::{Records, askers::Account, news};
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{DeploymentId, Party, Window, codec};
 use bulkhead_protocol::record::list_bytes_max;
+use bulkhead_protocol::timing;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -298,6 +299,10 @@ pub(crate) async fn keep(records: Arc<Records>) -> Result<(), DiskError> {
             index.remove(oldest.unwrap_or_default()).await?;
         }
         records.archive.until_more_are_stored(stored).await;
+        // A look goes through every window that has no volume, and hundreds may come in a second.
+        if !records.archive.is_complete() {
+            records.host.sleep(timing::HEARTBEAT).await;
+        }
     }
 }
 

@@ -22,7 +22,7 @@ use std::{ops::Range, sync::Arc};
 use tokio::sync::oneshot;
 
 /// What a piece costs beyond its bytes: the opening of its journal, and the check of a first piece.
-const OPENING_BYTES: usize = 32 << 10;
+pub(crate) const OPENING_BYTES: usize = 32 << 10;
 
 /// Who wants a piece of a stored window's record, and its number.
 pub enum PieceQuery {

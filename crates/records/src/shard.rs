@@ -3,7 +3,7 @@
 use crate::{
     RecordMessage,
     archive::Archive,
-    handover, losses,
+    batches, handover, losses,
     news_index::{self, NewsIndex},
     piece_reader, record_reader, scrub, state_sync,
     voucher_store::VoucherStore,
@@ -66,6 +66,7 @@ pub struct Records {
     pub(crate) vouching: vouching::Vouching,
     pub(crate) voucher_transfer: voucher_transfer::Inboxes,
     pub(crate) downloads: state_sync::Downloads,
+    pub(crate) batches: batches::Inboxes,
     pub(crate) searches: losses::Searches,
     pub(crate) offers: handover::Offers,
 }
@@ -92,6 +93,7 @@ impl Records {
             vouching: Default::default(),
             voucher_transfer: Default::default(),
             downloads: Default::default(),
+            batches: Default::default(),
             searches: Default::default(),
             offers: Default::default(),
         }))
@@ -103,6 +105,7 @@ impl Records {
         tasks.keep(self.spawn_vital(scrub::scrub(self.clone())));
         tasks.keep(self.spawn_vital(piece_reader::answer(self.clone())));
         tasks.keep(self.spawn_vital(state_sync::fill_gaps(self.clone())));
+        tasks.keep(self.spawn_vital(batches::answer(self.clone())));
         tasks.keep(self.spawn_vital(vouching::vouch(self.clone())));
         tasks.keep(self.spawn_vital(voucher_transfer::answer(self.clone())));
         tasks.keep(self.spawn_vital(voucher_transfer::fetch_missing(self.clone())));

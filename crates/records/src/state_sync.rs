@@ -7,7 +7,7 @@
 use crate::{
     RecordMessage, Records,
     archive::{Announcement, Rota},
-    handover,
+    batches, handover,
     record::EncodedRecord,
 };
 use bulkhead_host::{DiskError, Fetch, Fetcher, Overlap};
@@ -91,7 +91,6 @@ pub async fn fill_gaps(records: Arc<Records>) -> Result<(), DiskError> {
     let mut laps = 1;
     let mut rota = Rota::From(0);
     loop {
-        let mut is_stuck = true;
         let mut missing = records.archive.missing().await;
         // However many are lost, they must not hold up one that can be had.
         let lost = records.archive.lost_in_turn(&mut rota);
@@ -105,32 +104,51 @@ pub async fn fill_gaps(records: Arc<Records>) -> Result<(), DiskError> {
             let old = missing.partition_point(|window| *window >= recent);
             missing[old..].reverse();
         }
-        for window in missing {
-            if records.server.is_live(window) || records.archive.has_copy(window) {
-                continue;
-            }
-            let mut fetched = inherit(&records, window).await;
-            if fetched.is_none() {
-                let download = Download::new(&records, window);
-                fetched = Fetcher::new(host, &download).run_lap(laps).await;
-            }
-            let Some(record) = fetched else {
-                if !records.archive.is_stored(window) {
-                    records.note_vain_search(window);
-                }
-                continue;
-            };
-            // Whoever has brought this one may well have the others.
-            if Some(window) == lost {
-                records.archive.hope_again();
-            }
-            records.archive.store_fetched(record).await?;
-            records.searches.end(window);
-            is_stuck = false;
-        }
-        laps = if is_stuck { laps.saturating_add(1) } else { 1 };
+        // It begins at the other end.
+        let sweep = batches::sweep(&records, missing.iter().rev().copied().collect());
+        let ((), has_stored) =
+            futures::try_join!(sweep, fetch_each(&records, missing, lost, laps))?;
+        laps = if has_stored {
+            1
+        } else {
+            laps.saturating_add(1)
+        };
         host.sleep(timing::HEDGE).await;
     }
+}
+
+/// One lap, in which `lost` is the one window that has been given up. Says whether it has stored any.
+async fn fetch_each(
+    records: &Arc<Records>,
+    missing: Vec<Window>,
+    lost: Option<Window>,
+    lap: u32,
+) -> Result<bool, DiskError> {
+    let mut has_stored = false;
+    for window in missing {
+        if records.server.is_live(window) || records.archive.has_copy(window) {
+            continue;
+        }
+        let mut fetched = inherit(records, window).await;
+        if fetched.is_none() {
+            let download = Download::new(records, window);
+            fetched = Fetcher::new(&records.host, &download).run_lap(lap).await;
+        }
+        let Some(record) = fetched else {
+            if !records.archive.is_stored(window) {
+                records.note_vain_search(window);
+            }
+            continue;
+        };
+        // Whoever has brought this one may well have the others.
+        if Some(window) == lost {
+            records.archive.hope_again();
+        }
+        records.archive.store_fetched(record).await?;
+        records.searches.end(window);
+        has_stored = true;
+    }
+    Ok(has_stored)
 }
 
 /// Takes a record from a sibling that offers it. That sibling's disk may be slow or hang, so it has

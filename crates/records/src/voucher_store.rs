@@ -7,7 +7,10 @@
 //! A journal has one record for each [page](VoucherPage). All but the last are padded to one
 //! length, so any page can be read by itself.
 
-use crate::archive::{Rota, shard_named};
+use crate::{
+    archive::{Rota, shard_named},
+    turns::Turns,
+};
 use bulkhead_host::{DiskError, Host, Latest};
 use bulkhead_primitives::{DeploymentId, Shard, Window, codec};
 use bulkhead_protocol::voucher::{PAGE_BYTES_MAX, VoucherPage};
@@ -40,8 +43,7 @@ pub struct VoucherStore {
     host: Host,
     index: u16,
     state: Latest<State>,
-    /// A journal may have only one reader or writer at a time.
-    disk: tokio::sync::Mutex<()>,
+    turns: Turns,
 }
 
 #[derive(Default)]
@@ -77,7 +79,7 @@ impl VoucherStore {
             host: host.clone(),
             index,
             state: Latest::new(state),
-            disk: Default::default(),
+            turns: Turns::default(),
         };
         // This is the one that a crash is most likely to have torn.
         if let Some(window) = latest {
@@ -134,7 +136,7 @@ impl VoucherStore {
 
     /// Deletes a voucher that the cold store has.
     pub async fn evict(&self, window: Window) -> Result<(), DiskError> {
-        let _turn = self.disk.lock().await;
+        let _turn = self.turns.take(window).await;
         self.state.update(|state| {
             state.stored.remove(&window);
             state.missing.remove(&window);
@@ -198,7 +200,7 @@ impl VoucherStore {
         window: Window,
         number: u32,
     ) -> Result<Option<VoucherPage>, DiskError> {
-        let _turn = self.disk.lock().await;
+        let _turn = self.turns.take(window).await;
         if !self.has(window) {
             return Ok(None);
         }
@@ -240,7 +242,7 @@ impl VoucherStore {
 
     /// `pages` are all of the window's, verified. A voucher that is here already stays.
     pub async fn store(&self, window: Window, pages: &[VoucherPage]) -> Result<(), DiskError> {
-        let _turn = self.disk.lock().await;
+        let _turn = self.turns.take(window).await;
         if self.has(window) {
             return Ok(());
         }

@@ -189,7 +189,7 @@ async fn page_from_peers(records: &Records, window: Window, number: u32) -> Opti
     }
 }
 
-async fn verified(
+pub(crate) async fn verified(
     records: &Records,
     window: Window,
     number: u32,

@@ -10,7 +10,8 @@ use std::{io::ErrorKind, time::Duration};
 impl Connection {
     /// Tries the next address. That attempt is never cut short, since a slow handshake may be all
     /// that the network allows. But its gateway may hang, so later addresses are tried beside it:
-    /// one after another once it is overdue, and each for a moment while the connection is eager.
+    /// one after another once it is overdue, each for a moment while the connection is eager, and any
+    /// that the other operators name.
     pub(super) async fn connect<'a>(
         &'a self,
         addresses: &mut (impl Iterator<Item = &'a str> + Send),
@@ -48,11 +49,22 @@ impl Connection {
                 }
             }
         };
+        let directed = async {
+            loop {
+                if let (_, true) = self.until_directed().await
+                    && let Some(home) = self.remembered_home().filter(|it| *it != first)
+                    && let Some(connected) = self.dial(home).await
+                {
+                    return Some(connected);
+                }
+            }
+        };
         tokio::select! {
             biased;
             connected = self.dial_home_or(first, self.head_start(), Duration::MAX) => connected,
             connected = overdue => connected,
             connected = eager => connected,
+            connected = directed => connected,
         }
     }
 
@@ -65,9 +77,7 @@ impl Connection {
         timeout: Duration,
     ) -> Option<(&'a str, Link)> {
         let dial_other = async { self.host.timeout(timeout, self.dial(other)).await? };
-        let remembered = *self.home.remembered.lock();
-        let home = remembered.map(|index| self.contact.gateways[index].as_str());
-        let Some(home) = home.filter(|home| *home != other) else {
+        let Some(home) = self.remembered_home().filter(|home| *home != other) else {
             return dial_other.await;
         };
         let mut dial_home = std::pin::pin!(self.dial(home));
@@ -82,6 +92,11 @@ impl Connection {
                 connected = dial_other => connected,
             },
         }
+    }
+
+    fn remembered_home(&self) -> Option<&str> {
+        let index = (*self.home.remembered.lock())?;
+        Some(&self.contact.gateways[index])
     }
 
     fn head_start(&self) -> Duration {

@@ -3,7 +3,8 @@
 //! It starts at any gateway, which says where the bidder's *home* is: the worker that takes its
 //! sheets. The connection moves there once that worker has welcomed it, and so saves every sheet a
 //! hop. Until then, and whenever the home is down, the gateway that it has will do. A connection that
-//! is lost tries its home first, so it takes one handshake and not two.
+//! is lost tries its home first, so it takes one handshake and not two. If the home itself is lost, the
+//! other operators say where its successor is (`directions`).
 //!
 //! All its handshakes share one [`DialBudget`].
 //!
@@ -16,8 +17,11 @@
 //! and none can tell. So a bidder that has to repeat itself goes round them.
 
 mod dialling;
+mod directions;
 mod moving;
 mod silence;
+
+pub(crate) use directions::KnownHomes;
 
 use crate::{
     bidding::{Bidding, Input},
@@ -27,7 +31,7 @@ use crate::{
     roster::KnownOperators,
     subscription::Subscription,
 };
-use bulkhead_host::{Host, Limits, Link, LinkKind};
+use bulkhead_host::{Host, Limits, Link, LinkKind, Rng};
 use bulkhead_primitives::{Instant, OperatorId, SecretKey, codec};
 use bulkhead_protocol::{
     bidder::{REPLY_LIST_BYTES_MAX, Reply, Request, Welcome},
@@ -76,13 +80,14 @@ pub(crate) struct Connection {
     pub subscription: Arc<Subscription>,
     /// Woken whenever the present gateway says that it is cut off.
     pub cut_off: Notify,
+    pub homes: Arc<KnownHomes>,
     pub home: Home,
     pub budget: Mutex<DialBudget>,
     /// When the present link last brought a frame.
     pub last_heard: Mutex<Instant>,
 }
 
-/// What the operator has last said of the worker that takes our sheets.
+/// What we have last been told of the worker that takes our sheets.
 #[derive(Default)]
 pub(crate) struct Home {
     /// Its index among the operator's gateways.
@@ -137,14 +142,23 @@ impl Connection {
                     pause = timing::BACKOFF_MIN;
                 }
             }
-            let blurred = random.random_range(pause / 2..=pause);
-            self.host.sleep(self.shortened(blurred)).await;
-            pause = timing::BACKOFF_MAX.min(pause * 3 / 2);
-            let rest = ABSENT_PAUSE_MAX.min(self.host.now().since(absent_since) / 4);
-            if rest > 2 * timing::BACKOFF_MAX {
-                let blurred = random.random_range(rest / 2..=rest);
-                self.host.timeout(blurred, self.until_needed()).await;
+            tokio::select! {
+                biased;
+                _ = self.until_directed() => {}
+                () = self.rest(pause, absent_since, &mut random) => {}
             }
+            pause = timing::BACKOFF_MAX.min(pause * 3 / 2);
+        }
+    }
+
+    /// Between two attempts to connect.
+    async fn rest(&self, pause: Duration, absent_since: Instant, random: &mut Rng) {
+        let blurred = random.random_range(pause / 2..=pause);
+        self.host.sleep(self.shortened(blurred)).await;
+        let rest = ABSENT_PAUSE_MAX.min(self.host.now().since(absent_since) / 4);
+        if rest > 2 * timing::BACKOFF_MAX {
+            let blurred = random.random_range(rest / 2..=rest);
+            self.host.timeout(blurred, self.until_needed()).await;
         }
     }
 
@@ -217,7 +231,7 @@ impl Connection {
                     tracing::info!(path = "silent-first-gateway-left", operator = %self.operator, address);
                     Some((sibling, Greeting::Due))
                 }
-                home = self.reach_home(address) => Some((home, Greeting::Done)),
+                home = self.go_home(address) => home.map(|it| (it, Greeting::Done)),
             };
             self.rpc.disconnected(self.operator);
             let Some(next) = next else {
@@ -390,10 +404,7 @@ impl Connection {
                 self.rpc.deliver(self.operator, Reply::KeyReplaced);
                 Some(())
             }
-            Reply::Home(address) => {
-                self.note_home(&address);
-                Some(())
-            }
+            Reply::Directions(directions) => self.hear_directions(directions),
             reply => {
                 self.rpc.deliver(self.operator, reply);
                 Some(())

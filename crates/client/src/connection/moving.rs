@@ -103,9 +103,26 @@ impl Connection {
         Some((link, first))
     }
 
+    /// As [`Self::reach_home`], whoever names the home. `None` if our link is to a machine that has rebooted.
+    pub(super) async fn go_home(&self, present: &str) -> Option<(&str, Link)> {
+        loop {
+            tokio::select! {
+                biased;
+                home = self.reach_home(present) => return Some(home),
+                // The call that is under way may be to the worker that is lost.
+                is_elsewhere = self.follow_the_others(present) => {
+                    tracing::info!(path = "directed", operator = %self.operator, is_elsewhere, "other operators name a later home");
+                    if !is_elsewhere {
+                        return None;
+                    }
+                }
+            }
+        }
+    }
+
     /// Waits until our home is not at `present`, and has welcomed us on a new link. The present link
     /// serves meanwhile, so a home that is down, cut off or out of our reach costs no time.
-    pub(super) async fn reach_home(&self, present: &str) -> (&str, Link) {
+    async fn reach_home(&self, present: &str) -> (&str, Link) {
         loop {
             let next_attempt = *self.home.next_attempt.lock();
             self.host.sleep_until(next_attempt).await;
@@ -147,7 +164,9 @@ impl Connection {
     pub(super) fn note_home(&self, address: &str) {
         let index = self.index_of(address);
         *self.home.gateway.lock() = index;
-        *self.home.remembered.lock() = index;
+        if index.is_some() {
+            *self.home.remembered.lock() = index;
+        }
         self.home.changed.notify_waiters();
     }
 

@@ -1,4 +1,7 @@
 //! Leaving a gateway that is silent, unless it is merely slow.
+//!
+//! This is for what no other operator can tell us: a link that has died for this bidder alone, or so many
+//! lost gateways that too few are left to give `directions`.
 
 use super::{Connection, SILENCE, decode};
 use crate::dial_budget::Urgency;
@@ -8,13 +11,8 @@ use bulkhead_protocol::{
     bidder::{Reply, Request},
     timing,
 };
-use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
-use rand::RngExt;
-use std::{
-    ops::Range,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Duration,
-};
+use rand::{RngExt, seq::SliceRandom};
+use std::{convert::Infallible, ops::Range, time::Duration};
 
 /// A gateway that is needed and says nothing, on a machine that answers, is taken for busy for so long.
 const HANGS_AFTER: Range<Duration> = timing::SUSPECT_AFTER..timing::GIVE_UP_AFTER;
@@ -40,22 +38,16 @@ impl Connection {
                 self.host.sleep_until(silent_at).await;
                 continue;
             }
-            let mut standing_by = Box::pin(self.stand_by(address));
-            let is_merely_slow = tokio::select! {
-                biased;
-                is_merely_slow = self.is_merely_slow() => is_merely_slow,
-                sibling = &mut standing_by => return sibling,
+            let leave = async {
+                if self.is_merely_slow().await {
+                    return None;
+                }
+                self.redial(address, &mut urgency).await
             };
-            if is_merely_slow {
-                continue;
-            }
-            // A call to a worker that hangs can take longer than the move of its shard.
-            let link = self.rpc.link(self.operator);
-            let hangs = link.is_some_and(|it| it.is_acknowledged());
             let found = tokio::select! {
                 biased;
-                found = self.redial(address, &mut urgency) => found,
-                Some(sibling) = OptionFuture::from(hangs.then_some(standing_by)) => Some(sibling),
+                found = leave => found,
+                never = self.ask_a_sibling(address) => match never {},
             };
             if let Some(found) = found {
                 return found;
@@ -146,34 +138,32 @@ impl Connection {
         false
     }
 
-    /// Waits at a sibling until that one no longer names `present` as our home. The kernel of a worker
-    /// that hangs acknowledges too, so only its operator can say that it has been replaced.
-    async fn stand_by(&self, present: &str) -> (&str, Link) {
-        // Overloaded workers look the same, and are spared the handshakes while no bid is at stake.
-        while self.rpc.is_overloaded() && self.is_close_far() {
-            self.host.sleep(timing::HEDGE).await;
+    /// If the gateways of several operators hang at once, too few may be left to give us directions. We then
+    /// listen at a sibling. Overloaded workers look the same, and are spared the call while no bid is at stake.
+    async fn ask_a_sibling(&self, present: &str) -> Infallible {
+        while !self.rpc.is_overloaded() || self.is_close_far() {
+            self.host.sleep(timing::RETRY).await;
         }
         let gateways = self.contact.gateways.iter().map(String::as_str);
         let mut others: Vec<&str> = gateways.filter(|address| *address != present).collect();
-        let first = self.host.rng().random_range(0..others.len().max(1));
-        others.rotate_left(first);
-        let sound_siblings = AtomicUsize::new(0);
-        let mut waits = FuturesUnordered::new();
-        loop {
-            // Each is called once, since they may all be overloaded.
-            if sound_siblings.load(Relaxed) == 0
-                && let Some(other) = others.pop()
-            {
-                waits.push(self.wait_at(other, present, &sound_siblings));
+        others.shuffle(&mut self.host.rng());
+        // Each is called once, since they may all be overloaded.
+        for sibling in others {
+            self.until_turn(Urgency::Pressing).await;
+            let patience = self.step_timeout(SILENCE / 2);
+            let tried = self.host.timeout(patience, self.try_gateway(sibling)).await;
+            if let Some((mut link, Reply::Welcome(_) | Reply::CutOff)) = tried.flatten() {
+                self.listen_for_directions(&mut link).await;
             }
-            tokio::select! {
-                biased;
-                Some(outcome) = waits.next() => {
-                    if let Some(found) = outcome {
-                        return found;
-                    }
-                }
-                () = self.host.sleep(self.eager_pause()) => {}
+        }
+        std::future::pending().await
+    }
+
+    /// Ends with the link. Nothing else that comes here may pass for the silent gateway's answer.
+    async fn listen_for_directions(&self, link: &mut Link) -> Option<()> {
+        loop {
+            if let Reply::Directions(directions) = decode(&link.receiver.recv().await?)? {
+                self.hear_directions_aside(directions)?;
             }
         }
     }
@@ -186,59 +176,6 @@ impl Connection {
         let horizon = self.subscription.clock.now(&self.host) + timing::NEAR_CLOSE;
         let mut windows = self.rpc.first_awaited().into_iter().chain([calendar.open]);
         windows.all(|window| self.subscription.stays_open_until(window, horizon))
-    }
-
-    /// A sibling says that it is cut off once the worker that hangs has left it waiting too. It will still
-    /// hear of the move, so we stay. But it may have lost its control node, so it does not count as sound.
-    async fn wait_at<'a>(
-        &self,
-        sibling: &'a str,
-        present: &str,
-        sound_siblings: &AtomicUsize,
-    ) -> Option<(&'a str, Link)> {
-        self.until_turn(Urgency::Pressing).await;
-        let (mut link, first) = self.try_gateway(sibling).await?;
-        let is_cut_off = match first {
-            Reply::Welcome(_) => false,
-            Reply::CutOff => true,
-            _ => return None,
-        };
-        if is_cut_off {
-            self.greet(&mut link).await?;
-        }
-        sound_siblings.fetch_add(usize::from(!is_cut_off), Relaxed);
-        let outcome = self.until_not_home(present, &mut link, is_cut_off).await;
-        sound_siblings.fetch_sub(usize::from(!is_cut_off), Relaxed);
-        outcome.map(|()| (sibling, link))
-    }
-
-    /// Listens to a sibling that has just welcomed us. `None` if it is lost, or its news may be stale.
-    async fn until_not_home(
-        &self,
-        present: &str,
-        link: &mut Link,
-        mut is_cut_off: bool,
-    ) -> Option<()> {
-        // A gateway that is our home names none, so this marks the end of its news.
-        link.sender.send(codec::encode(&Request::Links));
-        let mut is_home = false;
-        loop {
-            let frame = link.receiver.recv().await?;
-            match decode(&frame)? {
-                Reply::Home(home) if home == present => is_home = true,
-                Reply::Home(_) | Reply::Links(_) if is_cut_off && !is_home => return None,
-                Reply::Home(home) => {
-                    self.note_home(&home);
-                    return Some(());
-                }
-                Reply::Links(_) if is_home => {}
-                Reply::Links(_) => return Some(()),
-                Reply::CutOff => is_cut_off = true,
-                // It must not pass for the silent gateway's answer to the roll call, or we would stop standing by.
-                Reply::Calendar(calendar) => self.subscription.hear(self.operator, calendar),
-                reply => self.dispatch(reply, frame.len()).await?,
-            }
-        }
     }
 
     async fn count_links(&self, link: &mut Link) -> Option<u32> {

@@ -3,7 +3,11 @@
 use crate::{A_WHILE, exchange::*, gateways::stale_and_good, test};
 use bulkhead_client::Fate;
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::{bidder::Reply, timing};
+use bulkhead_protocol::{
+    bidder::{Directions, Reply, ShardHome},
+    incarnation::Incarnation,
+    timing,
+};
 use bulkhead_simulator::Machine;
 use std::{
     sync::{
@@ -91,16 +95,28 @@ fn a_bidder_whose_homes_die_bids_and_gets_its_results() {
     });
 }
 
+/// No other operator's word counts against these.
+fn directions_to(address: &str) -> Reply {
+    let home = ShardHome {
+        address: address.into(),
+        incarnation: Incarnation::MAX,
+    };
+    Reply::Directions(Directions {
+        shard: 0,
+        homes: vec![home; 7],
+    })
+}
+
 /// Operator 0 names the next of these homes in place of each calendar, which it sends once on each
 /// new link. Also gives the count of those.
 fn false_homes(homes: [&'static str; 2]) -> (Lie, Arc<AtomicU64>) {
     let links = Arc::new(AtomicU64::new(0));
     let counted = links.clone();
     let lie: Lie = Arc::new(move |from, reply| match (from, reply) {
-        (OperatorId(0), Reply::Home(_)) => None,
+        (OperatorId(0), Reply::Directions(_)) => None,
         (OperatorId(0), Reply::Calendar(_)) => {
             let turn = counted.fetch_add(1, Relaxed) as usize;
-            Some(Reply::Home(homes[turn % 2].into()))
+            Some(directions_to(homes[turn % 2]))
         }
         (_, reply) => Some(reply),
     });
@@ -144,12 +160,12 @@ fn a_bidder_does_not_go_to_a_home_that_is_cut_off() {
         let (stale, _) = stale_and_good(&exchange).await;
         let home = stale.name().to_owned();
         let lie: Lie = Arc::new(move |from, reply| match (from, reply) {
-            (OperatorId(0), Reply::Home(_)) => None,
+            (OperatorId(0), Reply::Directions(_)) => None,
             (_, reply) => Some(reply),
         });
         let naming: Flood = Arc::new(move |from, reply| {
             let is_welcome = from == OperatorId(0) && matches!(reply, Reply::Welcome(_));
-            let advice = is_welcome.then(|| Reply::Home(home.clone()));
+            let advice = is_welcome.then(|| directions_to(&home));
             lie(from, reply).into_iter().chain(advice).collect()
         });
         let carrier = exchange.client_flooded(CARRIER, naming).await;

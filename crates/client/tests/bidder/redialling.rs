@@ -191,7 +191,7 @@ fn a_bidder_leaves_paused_workers_whose_shard_has_moved() {
 }
 
 /// Each operator's worker that has the shard.
-async fn owners(exchange: &Exchange) -> Vec<Machine> {
+pub async fn owners(exchange: &Exchange) -> Vec<Machine> {
     let mut owners = Vec::new();
     for (operator, status) in exchange.admin.statuses(Duration::from_secs(1)).await {
         let index = status.workers.iter().position(|it| !it.shards.is_empty());

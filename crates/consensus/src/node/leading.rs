@@ -78,7 +78,8 @@ impl LogNode {
         let round_trip = self.peers.round_trip();
         let mut taken = self.chain.in_flight(lead.turn.parent);
         taken.extend(&lead.tried);
-        let timeout = self.pacemaker.least_timeout(self.peers.round_trips());
+        let round_trips = self.peers.round_trips(self.host.flush_time());
+        let timeout = self.pacemaker.least_timeout(round_trips);
         let submitters = self.mempool.submitters_of_any_but(&taken);
         // An empty block is only for when the one before it has not become final by itself.
         let (deadline, wait) = match submitters[..] {

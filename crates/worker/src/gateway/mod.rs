@@ -8,6 +8,7 @@
 mod account;
 mod bidder;
 mod delivery;
+mod directions;
 mod door;
 mod listing;
 mod loads;
@@ -90,6 +91,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
     let worker = &gateway.worker;
     let _reading = worker.host.spawn(door::run(gateway.clone()));
     let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));
+    let _directing = worker.host.spawn(directions::announce(gateway.clone()));
     let _asking = worker.host.spawn(log::pass_on(gateway.clone()));
     let _dialling = worker.host.spawn(relay::dial_siblings(gateway.clone()));
     let _mailing = worker.host.spawn(relay::send_mail(gateway.clone()));

@@ -1,12 +1,11 @@
 //! Telling bidders, unasked, of each change to the calendar: a window that has closed, a new
 //! schedule, a close that an outage has moved, a retirement. Nobody then needs to keep asking.
-//! A bidder is told in the same way which worker takes its sheets, so that it can go there, and
-//! that it is revoked.
+//! A bidder is told in the same way that it is revoked.
 //!
 //! That a window has closed when it was due is no news to a bidder. To say so to all would take the
 //! cores from the clearing, so that calendar is *held*, and shares a write with each bidder's results.
 
-use super::{Account, Gateway};
+use super::{Account, Gateway, directions};
 use crate::view::FeedState;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, Party, Window, codec};
@@ -92,11 +91,7 @@ pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
     let mut news = vec![Reply::Calendar(Calendar::of(
         view.deployment(account.deployment),
     ))];
-    if let Some(address) = home(gateway, &view, account)
-        && address != gateway.worker.config.address
-    {
-        news.push(Reply::Home(address.into()));
-    }
+    news.push(Reply::Directions(directions::of(&view, account)));
     if is_revoked(&view, account) {
         news.push(Reply::Revoked);
     }
@@ -104,33 +99,6 @@ pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
         let frame = codec::encode(&reply);
         account.charge(frame.len());
         link.send(frame);
-    }
-}
-
-/// The address of the worker that serves the party's intake shard.
-fn home<'a>(gateway: &Gateway, view: &'a FeedState, account: &Account) -> Option<&'a str> {
-    let deployment = view.ledger.deployment(account.deployment)?;
-    let index = deployment
-        .intake_shard(account.party, deployment.first_open())
-        .index;
-    view.route(gateway.worker.me, account.deployment, index)
-}
-
-/// Tells the bidders whose intake shard has moved between two views.
-fn announce_homes(gateway: &Gateway, before: &FeedState, now: &FeedState) {
-    let shardings = |view: &FeedState| {
-        let deployments = view.ledger.deployments().iter();
-        Vec::from_iter(deployments.map(|it| it.sharding(it.first_open().round)))
-    };
-    if before.routes == now.routes && shardings(before) == shardings(now) {
-        return;
-    }
-    for account in gateway.accounts.lock().values() {
-        if let Some(address) = home(gateway, now, account)
-            && home(gateway, before, account) != Some(address)
-        {
-            account.relay(&codec::encode(&Reply::Home(address.into())));
-        }
     }
 }
 
@@ -226,7 +194,6 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
         }
         let next = gateway.worker.view_after(&view).await;
         announce_roster(&gateway, &view, &next);
-        announce_homes(&gateway, &view, &next);
         announce_revocations(&gateway, &view, &next);
         shut_out_replaced_keys(&gateway, &view, &next);
         view = next;

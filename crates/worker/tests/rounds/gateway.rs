@@ -123,7 +123,7 @@ impl<'a> Caller<'a> {
                 .timeout(Duration::from_millis(500), self.link.receiver.recv())
                 .await??;
             match codec::decode(&frame).unwrap() {
-                Reply::Calendar(_) | Reply::Home(_) => {}
+                Reply::Calendar(_) | Reply::Directions(_) => {}
                 reply => return Some(reply),
             }
         }

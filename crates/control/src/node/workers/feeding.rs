@@ -14,11 +14,9 @@ use bulkhead_primitives::{DeploymentId, OperatorId, Window, codec};
 use bulkhead_protocol::{
     admin::{StartCode, Word},
     erasure::ErasedEpochs,
-    feed::Feed,
+    feed::{ADDRESS_BYTES_MAX, Feed},
     ledger::{Deployment, Entry},
 };
-
-const ADDRESS_BYTES_MAX: usize = 260;
 
 /// `None` if a peer's routes are not fit to pass on.
 fn routes_feed(operator: OperatorId, deployment: &Deployment, routes: &[String]) -> Option<Feed> {

@@ -42,6 +42,8 @@ pub(super) struct Workers {
     start: Option<(u64, EncodedFeed)>,
     /// When we last looked the workers over.
     tended: Instant,
+    /// Whether that was overdue.
+    has_stood_still: bool,
     /// When we last heard from a quorum, or else started.
     last_in_touch: Instant,
     /// When our own links last reached a quorum, or else when we started.
@@ -97,6 +99,7 @@ impl Workers {
             waiting: Vec::new(),
             start: None,
             tended,
+            has_stood_still: false,
             last_in_touch,
             last_answered: last_in_touch,
         };
@@ -227,6 +230,7 @@ impl ControlNode {
         // If it is we who stood still, or our clock that jumped, the workers' silence means
         // nothing.
         let last = std::mem::replace(&mut self.workers.tended, now);
+        self.workers.has_stood_still = now.since(last) > self.resting_period() + timing::RETRY;
         if now.since(last) > timing::SUSPECT_AFTER + self.context.heartbeat() {
             for worker in &mut self.workers.all {
                 worker.presence.heard = now;

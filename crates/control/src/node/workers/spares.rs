@@ -3,6 +3,7 @@
 //! A spare has cores of its own, so a move to it slows no clearing and need not wait for one. If it has
 //! the shard's mirror it needs only four peers, so the move need not wait for five others either.
 
+use super::Worker;
 use crate::{
     node::ControlNode,
     placement::{Health, ShardKey, Survey},
@@ -24,6 +25,19 @@ impl ControlNode {
         }
     }
 
+    /// How long rounds wait for a silent worker whose shards a spare could take.
+    fn patience_with(&self, owner: &Worker) -> Duration {
+        // It has yet to call after our restart, or its reports may be waiting for us.
+        if !owner.has_been_fed || self.workers.has_stood_still {
+            timing::SUSPECT_AFTER
+        } else if owner.link.is_none() {
+            // One that is alive has dialled again by then.
+            timing::HEDGE
+        } else {
+            timing::TAKE_OVER_AFTER
+        }
+    }
+
     /// Where the shard is to go at once, if its worker is silent.
     pub(super) fn spare_for(
         &self,
@@ -36,7 +50,7 @@ impl ControlNode {
         let home = layout.homes.get(&shard)?;
         let owner = self.workers.all.iter().find(|it| it.address == *home)?;
         let is_calling = self.workers.waiting.iter().any(|it| it.address == *home);
-        if is_calling || survey.now.since(owner.presence.heard) < timing::SUSPECT_AFTER {
+        if is_calling || survey.now.since(owner.presence.heard) < self.patience_with(owner) {
             return None;
         }
         let alive = self.workers.all.iter().filter(|it| it.is_alive(survey.now));

@@ -1,0 +1,205 @@
+//! Going where the other operators say, when an operator's own gateway has not.
+//!
+//! Each gateway names our home at every operator. An operator's own word holds, until t + 1 others name a
+//! later incarnation. One of those is honest, so the log has ended the worker that we know of, whether that is
+//! dead, hung or only cut off. No silence has to be judged for this.
+
+use super::Connection;
+use bulkhead_host::Latest;
+use bulkhead_primitives::{Committee, Instant, OperatorId, codec};
+use bulkhead_protocol::{
+    bidder::{Directions, Request, ShardHome},
+    feed::ADDRESS_BYTES_MAX,
+    incarnation::Incarnation,
+    timing,
+};
+use std::collections::BTreeMap;
+
+/// What each operator has last said. All of a client's connections share it.
+pub(crate) struct KnownHomes {
+    committee: Committee,
+    state: Latest<State>,
+}
+
+#[derive(Default)]
+struct State {
+    heard: BTreeMap<OperatorId, Directions>,
+    /// The latest that we have gone to on the others' word, by operator and shard. An operator cannot have
+    /// us go there twice by understating its own.
+    followed: BTreeMap<(OperatorId, u16), Incarnation>,
+}
+
+impl State {
+    /// The operator's shard and home, if t + 1 others give a later one than we know of.
+    fn later_home(&self, operator: OperatorId, committee: Committee) -> Option<(u16, ShardHome)> {
+        let own = self.heard.get(&operator)?;
+        let followed = self.followed.get(&(operator, own.shard));
+        let known = (own.homes[operator.index()].incarnation).max(followed.map_or(0, |it| *it));
+        let later = (self.heard.values())
+            .filter(|it| it.shard == own.shard)
+            .map(|it| &it.homes[operator.index()])
+            .filter(|it| it.incarnation > known);
+        let is_believed = |home: &&ShardHome| {
+            later.clone().filter(|it| it == home).count() >= committee.one_honest()
+        };
+        let believed = later.clone().filter(is_believed);
+        Some((own.shard, believed.max_by_key(|it| it.incarnation)?.clone()))
+    }
+}
+
+impl KnownHomes {
+    pub fn new(committee: Committee) -> Self {
+        Self {
+            committee,
+            state: Latest::default(),
+        }
+    }
+
+    /// Gives the home that the operator names for itself. `None` if the directions are malformed.
+    fn hear(&self, from: OperatorId, directions: Directions) -> Option<ShardHome> {
+        let is_long = |it: &ShardHome| it.address.len() > ADDRESS_BYTES_MAX;
+        if directions.homes.len() != self.committee.size() || directions.homes.iter().any(is_long) {
+            return None;
+        }
+        let own = directions.homes[from.index()].clone();
+        self.state
+            .update(|state| state.heard.insert(from, directions));
+        Some(own)
+    }
+
+    /// Whether these directions have a later home of the operator's than its last had.
+    fn are_later(&self, from: OperatorId, directions: &Directions) -> bool {
+        let incarnation = |it: &Directions| Some(it.homes.get(from.index())?.incarnation);
+        self.state.read(|state| {
+            state.heard.get(&from).is_none_or(|known| {
+                known.shard == directions.shard && incarnation(directions) > incarnation(known)
+            })
+        })
+    }
+
+    fn has_confirmed(&self, operator: OperatorId, home: &ShardHome) -> bool {
+        self.state.read(|state| {
+            let own = state.heard.get(&operator);
+            own.is_some_and(|it| it.homes[operator.index()].incarnation >= home.incarnation)
+        })
+    }
+
+    /// Gives each such home once. Cancelling this loses nothing.
+    async fn until_later(&self, operator: OperatorId) -> ShardHome {
+        let later = |state: &State| state.later_home(operator, self.committee);
+        let (shard, home) = self.state.find(later).await;
+        self.state
+            .update(|state| state.followed.insert((operator, shard), home.incarnation));
+        home
+    }
+}
+
+impl Connection {
+    pub(super) fn hear_directions(&self, directions: Directions) -> Option<()> {
+        let home = self.homes.hear(self.operator, directions)?;
+        self.note_home(&home.address);
+        Some(())
+    }
+
+    /// A gateway that we only stand by at may be behind, so its word counts only if it is news.
+    pub(super) fn hear_directions_aside(&self, directions: Directions) -> Option<()> {
+        if self.homes.are_later(self.operator, &directions) {
+            self.hear_directions(directions)?;
+        }
+        Some(())
+    }
+
+    /// Waits until the others name a later home, and takes it for ours. Also says whether its address is new.
+    pub(super) async fn until_directed(&self) -> (ShardHome, bool) {
+        let home = self.homes.until_later(self.operator).await;
+        let before = *self.home.remembered.lock();
+        let is_new = self
+            .index_of(&home.address)
+            .is_some_and(|it| Some(it) != before);
+        if is_new {
+            *self.home.next_attempt.lock() = Instant::LONG_AGO;
+        }
+        self.note_home(&home.address);
+        (home, is_new)
+    }
+
+    /// Ends with `true` once the others send us to another address, and with `false` once our link has
+    /// proved to lead to a machine that has rebooted.
+    pub(super) async fn follow_the_others(&self, present: &str) -> bool {
+        loop {
+            let (home, is_new) = self.until_directed().await;
+            if home.address == present {
+                if !self.has_outlasted_restart(&home).await {
+                    return false;
+                }
+            } else if is_new {
+                return true;
+            }
+        }
+    }
+
+    /// Our link may be to the new process, which is busy with all its bidders' handshakes. Otherwise its
+    /// machine resets the link, or TCP has backed off too far to find that out.
+    async fn has_outlasted_restart(&self, home: &ShardHome) -> bool {
+        let patience = self.rpc.timeout(timing::RETRY);
+        self.host.sleep(patience).await;
+        let Some(link) = self.rpc.link(self.operator) else {
+            return true;
+        };
+        if !self.homes.has_confirmed(self.operator, home) {
+            link.send(codec::encode(&Request::KeepAlive));
+            self.host.sleep(2 * patience).await;
+        }
+        self.homes.has_confirmed(self.operator, home) || link.is_acknowledged()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    const LOST: OperatorId = OperatorId(0);
+
+    fn tell(homes: &KnownHomes, from: u8, shard: u16, address: &str, incarnation: Incarnation) {
+        let home = ShardHome {
+            address: address.into(),
+            incarnation,
+        };
+        let homes_of_all = vec![home; 7];
+        let directions = Directions {
+            shard,
+            homes: homes_of_all,
+        };
+        homes.hear(OperatorId(from), directions);
+    }
+
+    fn directed(homes: &KnownHomes) -> Option<String> {
+        Some(homes.until_later(LOST).now_or_never()?.address)
+    }
+
+    #[test]
+    fn it_takes_three_others_that_agree_on_a_later_home_in_the_same_shard() {
+        let homes = KnownHomes::new(Committee::Seven);
+        tell(&homes, 0, 0, "owner", 1);
+        tell(&homes, 1, 0, "spare", 2);
+        tell(&homes, 2, 0, "spare", 2);
+        tell(&homes, 3, 0, "elsewhere", 2);
+        tell(&homes, 4, 1, "spare", 2);
+        tell(&homes, 5, 0, "spare", 1);
+        assert_eq!(directed(&homes), None);
+        tell(&homes, 5, 0, "spare", 2);
+        assert_eq!(directed(&homes).as_deref(), Some("spare"));
+    }
+
+    #[test]
+    fn an_operator_that_understates_its_incarnation_gains_one_call() {
+        let homes = KnownHomes::new(Committee::Seven);
+        (1..7).for_each(|from| tell(&homes, from, 0, "owner", 5));
+        let calls = (0..10).filter(|turn| {
+            tell(&homes, 0, turn % 2, "owner", 0);
+            directed(&homes).is_some()
+        });
+        assert_eq!(calls.count(), 1);
+    }
+}

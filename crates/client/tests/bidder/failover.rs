@@ -1,0 +1,217 @@
+//! Machines fail in the rush while bids keep coming. Everyone is 60 ms apart.
+//!
+//! Time passes only on wires, in timers and in flushes here, so each bound is a count and the same everywhere.
+
+use crate::{A_WHILE, exchange::*, redialling::owners, set_reserves, test_with};
+use bulkhead_client::{Client, Fate, Focus};
+use bulkhead_primitives::{OperatorId, Party, Time};
+use bulkhead_protocol::{
+    limits::Quota,
+    motion::{Bidder, Change, Schedule},
+};
+use bulkhead_simulator::Machine;
+use futures::future::join_all;
+use std::time::Duration;
+
+const HOP: Duration = Duration::from_millis(30);
+const SECOND: Duration = Duration::from_secs(1);
+/// Each carrier bids in one auction after another, so far apart, and last so long before the close.
+const BID_GAP: Duration = Duration::from_millis(250);
+const BIDS: u32 = 32;
+
+struct Rush {
+    exchange: Exchange,
+    carriers: Vec<Client>,
+    close: Time,
+}
+
+fn in_a_rush(spares: usize, play: impl AsyncFnOnce(Rush)) {
+    let mut setup = Setup::default();
+    setup.policy.spares = spares;
+    setup.auctions = vec![setup.auctions[0].clone(); BIDS as usize + 1];
+    test_with(setup, async |exchange| {
+        exchange.world.set_distances(|from, to| {
+            let is_one_site = from.split(':').next() == to.split(':').next();
+            if is_one_site { Duration::ZERO } else { HOP }
+        });
+        set_reserves(&exchange, 500).await;
+        let parties = || (1..=3).map(|number| Party { number, ..CARRIER });
+        let bidder = |party| Bidder {
+            party,
+            key: party_key(party).public().clone(),
+            quota: Quota::UNLIMITED,
+        };
+        let admission = Change::Admit {
+            deployment: 0,
+            bidders: parties().map(bidder).collect(),
+        };
+        exchange.admin.change(admission).await.unwrap();
+        let schedule = Schedule {
+            round: 0,
+            close: exchange.world.now() + 3 * A_WHILE,
+            period: 30 * A_WHILE,
+        };
+        let change = Change::Reschedule {
+            deployment: 0,
+            schedule,
+        };
+        exchange.admin.change(change).await.unwrap();
+        let carriers = join_all(parties().map(|party| exchange.client(party))).await;
+        join_all(carriers.iter().map(|it| send(it, offer(0, 200)))).await;
+        let rush = Rush {
+            exchange,
+            carriers,
+            close: schedule.close,
+        };
+        play(rush).await;
+    });
+}
+
+impl Rush {
+    async fn until(&self, moment: Time) {
+        let host = self.exchange.world.host();
+        host.sleep_until_wall_clock(moment).await;
+    }
+
+    /// So many milliseconds after the scheduled close.
+    async fn at(&self, millis: i64) {
+        let distance = Duration::from_millis(millis.unsigned_abs());
+        let is_before = millis < 0;
+        self.until(if is_before {
+            self.close - distance
+        } else {
+            self.close + distance
+        })
+        .await;
+    }
+
+    fn nodes(&self, operators: std::ops::Range<u8>) -> Vec<Machine> {
+        let of = |operator| (0..3).map(move |number| self.exchange.node(operator, number));
+        operators.flat_map(of).collect()
+    }
+
+    async fn take_two_down(&self) {
+        self.until(self.close - 2 * A_WHILE).await;
+        self.nodes(5..7).iter().for_each(Machine::crash);
+    }
+
+    /// Every bid must be saved. Gives how long after the scheduled close the last carrier has its results.
+    async fn bid_during(&self, faults: impl Future<Output = ()>) -> Duration {
+        let trade = async |carrier: &Client| {
+            let bid = async |auction| {
+                self.until(self.close - BID_GAP * auction).await;
+                let fate = send(carrier, offer(auction, 100)).await;
+                assert_eq!(fate, Fate::Saved, "due {:?} early", BID_GAP * auction);
+            };
+            let reading = async {
+                carrier.results(WINDOW, &Focus::OWN).await.unwrap();
+                self.exchange.world.now().since(self.close)
+            };
+            futures::join!(join_all((1..=BIDS).map(bid)), reading).1
+        };
+        let (waits, ()) = futures::join!(join_all(self.carriers.iter().map(trade)), faults);
+        waits.into_iter().max().unwrap()
+    }
+}
+
+fn lose_a_worker_with_two_down(lose: fn(&Machine)) {
+    for millis in [-7_000, -3_000, -1_500, -700, -300, -50, 100, 300, 600] {
+        in_a_rush(1, async |rush| {
+            let owner = owners(&rush.exchange).await.remove(0);
+            rush.take_two_down().await;
+            let fault = async {
+                rush.at(millis).await;
+                lose(&owner);
+            };
+            let wait = rush.bid_during(fault).await;
+            println!("lost at {millis} ms: results after {wait:?}");
+            assert!(wait < 30 * SECOND, "lost at {millis} ms: {wait:?}");
+        });
+    }
+}
+
+#[test]
+fn with_two_down_a_thirds_worker_hangs() {
+    lose_a_worker_with_two_down(Machine::pause);
+}
+
+#[test]
+fn with_two_down_a_thirds_worker_loses_power() {
+    lose_a_worker_with_two_down(Machine::crash_silently);
+}
+
+#[test]
+fn with_two_down_a_thirds_worker_is_killed() {
+    lose_a_worker_with_two_down(|it| _ = it.kill());
+}
+
+#[test]
+fn all_seven_restart() {
+    for millis in [-7_000, -3_000, -1_000, -300, 100, 500] {
+        in_a_rush(0, async |rush| {
+            let fault = async {
+                rush.at(millis).await;
+                rush.nodes(0..7).iter().for_each(|it| _ = it.kill());
+                rush.at(millis + 1_000).await;
+                (0..7).for_each(|it| rush.exchange.restart_operator(OperatorId(it)));
+            };
+            let wait = rush.bid_during(fault).await;
+            println!("killed at {millis} ms: results after {wait:?}");
+            assert!(wait < 30 * SECOND, "killed at {millis} ms: {wait:?}");
+        });
+    }
+}
+
+#[test]
+fn with_two_down_a_thirds_flushes_take_four_seconds() {
+    for operator in [0, 2, 4] {
+        in_a_rush(0, async |rush| {
+            rush.take_two_down().await;
+            let fault = async {
+                rush.at(-10_000).await;
+                for machine in rush.nodes(operator..operator + 1) {
+                    machine.set_sync_delay(4 * SECOND);
+                }
+            };
+            let wait = rush.bid_during(fault).await;
+            println!("operator {operator}: results after {wait:?}");
+            assert!(wait < 600 * SECOND, "operator {operator}: {wait:?}");
+        });
+    }
+}
+
+/// Closes so many rounds by hand, and waits until all seven have stored them.
+async fn age(exchange: &Exchange, rounds: u64) {
+    for round in 0..rounds {
+        let window = bulkhead_primitives::Window { round, ..WINDOW };
+        exchange.admin.close(window).await;
+    }
+    exchange.world.sleep(A_WHILE).await;
+}
+
+#[test]
+fn an_empty_worker_fetches_old_rounds_in_batches() {
+    const ROUNDS: u64 = 200;
+    let mut setup = Setup::default();
+    setup.policy.worker_lost_ms = 600_000;
+    test_with(setup, async |exchange| {
+        age(&exchange, ROUNDS).await;
+        let owner = owners(&exchange).await.remove(0);
+        exchange.world.set_distances(|_, _| HOP);
+        (0..3).for_each(|number| exchange.node(6, number).crash());
+        let stored = |kind: &str| {
+            let folders = owner.image().folders.into_keys();
+            folders.filter(|it| it.starts_with(kind)).count() as u64
+        };
+        assert_eq!(stored("journal-voucher-"), ROUNDS);
+        owner.wipe();
+        exchange.restart_worker(OperatorId(0), &owner);
+        let started = exchange.world.now();
+        while stored("journal-record-") < ROUNDS || stored("journal-voucher-") < ROUNDS {
+            exchange.world.sleep(HOP).await;
+        }
+        let took = exchange.world.now().since(started);
+        println!("fetched after {took:?}");
+        assert!(took < 3 * SECOND, "{took:?}");
+    });
+}
