@@ -30,20 +30,26 @@ struct State {
 }
 
 impl State {
-    /// The operator's shard and home, if t + 1 others give a later one than we know of.
+    /// The shard and the operator's home there, if t + 1 others give a later one than we know of.
     fn later_home(&self, operator: OperatorId, committee: Committee) -> Option<(u16, ShardHome)> {
-        let own = self.heard.get(&operator)?;
-        let followed = self.followed.get(&(operator, own.shard));
-        let known = (own.homes[operator.index()].incarnation).max(followed.map_or(0, |it| *it));
-        let later = (self.heard.values())
-            .filter(|it| it.shard == own.shard)
-            .map(|it| &it.homes[operator.index()])
-            .filter(|it| it.incarnation > known);
-        let is_believed = |home: &&ShardHome| {
-            later.clone().filter(|it| it == home).count() >= committee.one_honest()
+        let own = self.heard.get(&operator);
+        let is_later = |&(shard, home): &(u16, &ShardHome)| {
+            let followed = self.followed.get(&(operator, shard)).map_or(0, |it| *it);
+            let beats = |own: &Directions| {
+                own.shard == shard && home.incarnation > own.homes[operator.index()].incarnation
+            };
+            home.incarnation > followed && own.is_none_or(beats)
+        };
+        let named = self.heard.values();
+        let later = named
+            .map(|it| (it.shard, &it.homes[operator.index()]))
+            .filter(is_later);
+        let is_believed = |named: &(u16, &ShardHome)| {
+            later.clone().filter(|it| it == named).count() >= committee.one_honest()
         };
         let believed = later.clone().filter(is_believed);
-        Some((own.shard, believed.max_by_key(|it| it.incarnation)?.clone()))
+        let (shard, home) = believed.max_by_key(|(_, home)| home.incarnation)?;
+        Some((shard, home.clone()))
     }
 }
 
@@ -75,6 +81,12 @@ impl KnownHomes {
                 known.shard == directions.shard && incarnation(directions) > incarnation(known)
             })
         })
+    }
+
+    async fn until_heard(&self, operator: OperatorId) {
+        self.state
+            .until(|it| it.heard.contains_key(&operator))
+            .await;
     }
 
     fn has_confirmed(&self, operator: OperatorId, home: &ShardHome) -> bool {
@@ -111,6 +123,9 @@ impl Connection {
 
     /// Waits until the others name a later home, and takes it for ours. Also says whether its address is new.
     pub(super) async fn until_directed(&self) -> (ShardHome, bool) {
+        // At a start its own first word is most likely on its way.
+        let first_word = self.homes.until_heard(self.operator);
+        self.host.timeout(self.eager_pause(), first_word).await;
         let home = self.homes.until_later(self.operator).await;
         let before = *self.home.remembered.lock();
         let is_new = self

@@ -267,7 +267,10 @@ fn bidders_find_the_spares_at_once_even_if_those_had_said_that_they_were_cut_off
         let (waits, last) = futures::join!(join_all(carriers.iter().map(bid)), newcomer);
         println!("saved after {waits:?} {last:?}");
         assert!(
-            waits.iter().all(|wait| *wait < Duration::from_secs(5)),
+            waits
+                .iter()
+                .chain([&last])
+                .all(|wait| *wait < Duration::from_secs(5)),
             "some bidder was slow to find the spares"
         );
     });

@@ -26,6 +26,7 @@ impl ControlNode {
     fn is_at_rest(&self) -> bool {
         self.context.host.wall_clock() < self.quiet_until()
             && self.rejoin.is_caught_up()
+            && !self.is_clearing()
             && !self.has_something_to_repeat()
             && self.all_serve_and_are_level()
             && self.own_standings() == self.announced

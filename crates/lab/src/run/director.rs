@@ -313,6 +313,7 @@ impl FaultInjector {
     fn orders(&self, node: Node) -> Orders {
         let mut conditions = self.conditions;
         let mut cheats = Vec::new();
+        let mut is_disk_slow = false;
         for Fault { kind, target, .. } in self.holding(node) {
             let reach = if matches!(target, Target::Worker(..)) {
                 Reach::Everywhere
@@ -322,6 +323,7 @@ impl FaultInjector {
             match kind {
                 Kind::Isolate => conditions.isolated = conditions.isolated.max(reach),
                 Kind::Slow => conditions.slow = conditions.slow.max(reach),
+                Kind::SlowDisk => is_disk_slow = true,
                 Kind::Cheat(cheat) => cheats.push(cheat),
                 Kind::Kill
                 | Kind::Blackout
@@ -351,6 +353,7 @@ impl FaultInjector {
         Orders {
             conditions,
             power: *self.power.lock(),
+            is_disk_slow,
             cheats,
             stalls,
         }

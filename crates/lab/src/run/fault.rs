@@ -37,6 +37,7 @@ pub enum Kind {
     /// A power cut that closes no connection.
     Blackout,
     Slow,
+    SlowDisk,
     /// Looks alive, and as leader of the log keeps the block with a window's seals to itself.
     Stall,
     Wipe,
@@ -127,6 +128,7 @@ impl Kind {
             ("partition", Self::Partition),
             ("blackout", Self::Blackout),
             ("slow", Self::Slow),
+            ("slow-disk", Self::SlowDisk),
             ("stall", Self::Stall),
             ("wipe", Self::Wipe),
             ("rollback", Self::Rollback),

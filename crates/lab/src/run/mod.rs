@@ -10,6 +10,7 @@ mod fault;
 mod impairment;
 mod node;
 mod resharding;
+mod slow_disk;
 mod stall;
 mod wire;
 

@@ -8,6 +8,7 @@ use super::{
     blackout::{Grid, Power},
     fault::Kind,
     impairment::{Conditions, Impairment, Reach},
+    slow_disk::SlowDisk,
     stall::{Stall, Staller},
 };
 use crate::{
@@ -34,6 +35,7 @@ const DISOBEDIENCE: &str = "a node that cannot follow its orders would make the 
 pub struct Orders {
     pub conditions: Conditions,
     pub power: Power,
+    pub is_disk_slow: bool,
     pub cheats: Vec<Cheat>,
     pub stalls: Vec<Staller>,
 }
@@ -125,7 +127,8 @@ impl Misconduct {
 
 fn obey(host: &Host, identity: Identity, source: Source, credulity: Credulity) -> Result<Host> {
     let grid = Grid::default();
-    let wired = grid.wrap(host, identity.cluster.keys());
+    let (disk, host_on_disk) = SlowDisk::wrap(host);
+    let wired = grid.wrap(&host_on_disk, identity.cluster.keys());
     let (impairment, impaired) = Impairment::wrap(&wired, identity.clone());
     let (interceptor, obedient) =
         Interceptor::wrap(&impaired, identity).context("the key is no operator's")?;
@@ -135,11 +138,13 @@ fn obey(host: &Host, identity: Identity, source: Source, credulity: Credulity) -
         let Orders {
             conditions,
             power,
+            is_disk_slow,
             cheats,
             stalls,
         } = source.read()?;
         impairment.set(conditions);
         grid.set(power);
+        disk.set_slow(is_disk_slow);
         credulity.follow(&cheats);
         // A meddler has state, so it is replaced only when its orders change.
         if cheats != current_cheats || stalls != current_stalls {

@@ -22,7 +22,7 @@ use bulkhead_protocol::{
     snapshot::Summary,
     voucher::{PAGE_RECIPIENTS, VoucherPage},
 };
-use bulkhead_records::{RecordMessage, VouchingMessage};
+use bulkhead_records::{BATCH_WINDOWS_MAX, RecordMessage, VouchingMessage};
 use bulkhead_worker::wire::Note;
 use bytes::Bytes;
 
@@ -337,6 +337,8 @@ fn about_stored_vouchers(insider: &Insider, shard: Shard) -> Option<Vec<Bytes>> 
         path: merkle::Tree::new(vec![Digest::ZERO]).prove([0]),
     };
     let mut frames = copies(&Message::Note(request), NOTES_A_VOLLEY / 2);
+    let batch = vec![Window::first(shard.window.deployment); BATCH_WINDOWS_MAX];
+    frames.push(Message::Note(Note::Records(RecordMessage::WantBatch(batch))).encode());
     frames.push(
         Message::Note(Note::Records(RecordMessage::VoucherPage(
             shard.window,
