@@ -122,7 +122,7 @@ pub struct Bidder {
     pub client: Client,
     pub description: Arc<Description>,
     /// That of this version. It names the owner's orders for it.
-    first_round: u64,
+    pub first_round: u64,
     standing: Arc<StandingBids>,
     membership: Arc<Membership>,
 }
@@ -357,6 +357,7 @@ impl AgentContext {
                 Err(error) = bidder.offer_successors() => return Err(error),
                 Err(error) = self.keep_tombstones(&bidder) => return Err(error),
                 Err(error) = bidder.place_standing_bids(), if duty == Duty::Standing => return Err(error),
+                Err(error) = self.keep_backup(&bidder), if duty == Duty::Standing => return Err(error),
             };
             bidder = bidder.under(round).await?;
         }
@@ -479,11 +480,17 @@ impl Bidder {
     }
 
     /// A revoked party gets no more receipts, so whatever it signed would stay pending until the close.
-    pub fn check_admitted(&self) -> Result<(), Problem> {
+    fn check_not_revoked(&self) -> Result<(), Problem> {
         if self.client.is_revoked() {
             let reason = "nothing was sent, because the exchange has revoked this party; ask its administrators";
             return Err(Problem::new(Kind::Forbidden, reason));
         }
+        Ok(())
+    }
+
+    /// For whatever has an input. The owner must have accepted the version that would release it.
+    pub fn check_admitted(&self) -> Result<(), Problem> {
+        self.check_not_revoked()?;
         let accepted = self.client.check_rule_accepted();
         accepted.map_err(|why| Problem::new(Kind::Conflict, format!("nothing was sent: {why}")))
     }
