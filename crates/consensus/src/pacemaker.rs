@@ -202,8 +202,10 @@ impl Pacemaker {
         } = round_trips;
         let jitter = longest.saturating_sub(shortest).saturating_mul(2);
         let for_network = jitter.clamp(shortest / 4, shortest);
+        // The slack covers a peer's disk that is only a little slower than ours.
+        let flush = self.flush.max(flush_time.saturating_sub(self.timing.slack));
         for_network
-            .saturating_add(2 * self.flush.max(flush_time))
+            .saturating_add(2 * flush)
             .saturating_add(self.timing.slack)
     }
 

@@ -407,6 +407,8 @@ pub struct Directions {
 pub struct ShardHome {
     /// Empty if it is not known.
     pub address: String,
+    /// Whether the cluster file of the gateway's own operator has that address, among this operator's.
+    pub is_listed: bool,
     /// The operator's latest in the shard, by the gateway's ledger.
     pub incarnation: Incarnation,
 }

@@ -90,6 +90,8 @@ pub enum Feed {
     Homes(Homes),
     /// The addresses of the spares, with each tick, if the operator keeps any.
     Spares(Vec<String>),
+    /// Each operator's gateways, by the control node's cluster file.
+    Gateways(Vec<Vec<String>>),
 }
 
 /// Which of an operator's workers has each shard of each deployment.

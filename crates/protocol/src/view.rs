@@ -16,6 +16,8 @@ pub struct FeedState {
     pub seeds: BTreeMap<SeedEpoch, Arc<Seeds>>,
     pub erased: ErasedEpochs,
     pub routes: BTreeMap<(DeploymentId, OperatorId), Arc<[String]>>,
+    /// Each operator's, by our own cluster file.
+    pub gateways: Arc<[Vec<String>]>,
     /// The administrator has closed each deployment's windows up to this one.
     pub closed: BTreeMap<DeploymentId, Window>,
 }
@@ -27,6 +29,7 @@ impl FeedState {
             seeds: BTreeMap::new(),
             erased: ErasedEpochs::default(),
             routes: BTreeMap::new(),
+            gateways: Arc::default(),
             closed: BTreeMap::new(),
         }
     }

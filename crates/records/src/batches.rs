@@ -23,7 +23,7 @@ use std::{
 };
 
 /// Fewer are left to `state_sync`.
-const SWEEP_WINDOWS_MIN: usize = 16;
+const SWEEP_WINDOWS_MIN: usize = 32;
 pub const BATCH_WINDOWS_MAX: usize = 128;
 /// An answer ends with the record that takes it beyond this.
 const ANSWER_BYTES: usize = PIECE_BYTES;

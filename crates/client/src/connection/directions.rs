@@ -5,6 +5,7 @@
 //! dead, hung or only cut off. No silence has to be judged for this.
 
 use super::Connection;
+use crate::quorum_rpc::repeated;
 use bulkhead_host::Latest;
 use bulkhead_primitives::{Committee, Instant, OperatorId, codec};
 use bulkhead_protocol::{
@@ -45,7 +46,11 @@ impl State {
             .map(|it| (it.shard, &it.homes[operator.index()]))
             .filter(is_later);
         let is_believed = |named: &(u16, &ShardHome)| {
-            later.clone().filter(|it| it == named).count() >= committee.one_honest()
+            let alike = later.clone().filter(|(shard, home)| {
+                (*shard, &home.address, home.incarnation)
+                    == (named.0, &named.1.address, named.1.incarnation)
+            });
+            alike.count() >= committee.one_honest()
         };
         let believed = later.clone().filter(is_believed);
         let (shard, home) = believed.max_by_key(|(_, home)| home.incarnation)?;
@@ -81,6 +86,18 @@ impl KnownHomes {
                 known.shard == directions.shard && incarnation(directions) > incarnation(known)
             })
         })
+    }
+
+    /// Waits for a home of the operator's that is not among `known`, and that t + 1 operators have in their own
+    /// cluster files. One of those is honest, so no cheater has chosen it.
+    async fn until_listed(&self, operator: OperatorId, known: &[String]) -> String {
+        let find = |state: &State| {
+            let homes = state.heard.values().map(|it| &it.homes[operator.index()]);
+            let listed = homes.filter(|it| it.is_listed && !known.contains(&it.address));
+            let addresses = listed.map(|it| &it.address);
+            repeated(addresses, self.committee.one_honest()).cloned()
+        };
+        self.state.find(find).await
     }
 
     async fn until_heard(&self, operator: OperatorId) {
@@ -153,6 +170,23 @@ impl Connection {
         }
     }
 
+    /// Waits until we cannot do without the operator, and its home is at an address that our cluster file
+    /// lacks. Not sooner, since our file may have another name for it, as a browser's has.
+    pub(super) async fn until_file_is_outdated(&self) -> String {
+        loop {
+            let address = (self
+                .homes
+                .until_listed(self.operator, &self.contact.gateways))
+            .await;
+            self.until_needed().await;
+            self.host.sleep(self.eager_pause()).await;
+            if self.rpc.link(self.operator).is_none() || self.unresponsive.includes(self.operator) {
+                tracing::info!(path = "address-learnt", operator = %self.operator, address, "the cluster file lacks a gateway");
+                return address;
+            }
+        }
+    }
+
     /// Our link may be to the new process, which is busy with all its bidders' handshakes. Otherwise its
     /// machine resets the link, or TCP has backed off too far to find that out.
     async fn has_outlasted_restart(&self, home: &ShardHome) -> bool {
@@ -179,6 +213,7 @@ mod tests {
     fn tell(homes: &KnownHomes, from: u8, shard: u16, address: &str, incarnation: Incarnation) {
         let home = ShardHome {
             address: address.into(),
+            is_listed: false,
             incarnation,
         };
         let homes_of_all = vec![home; 7];

@@ -109,14 +109,21 @@ enum Greeting {
 impl Connection {
     pub async fn run(mut self) {
         loop {
-            tokio::select! {
+            let learnt = tokio::select! {
                 biased;
-                () = self.operators.until_replaced(self.operator, &self.contact) => {}
-                () = self.keep_connected() => {}
-            }
+                () = self.operators.until_replaced(self.operator, &self.contact) => None,
+                () = self.keep_connected() => None,
+                address = self.until_file_is_outdated() => Some(address),
+            };
             self.rpc.disconnected(self.operator);
-            self.contact = self.operators.contact(self.operator);
             self.home = Home::default();
+            match learnt {
+                Some(address) => {
+                    self.contact.gateways.push(address.clone());
+                    self.note_home(&address);
+                }
+                None => self.contact = self.operators.contact(self.operator),
+            }
         }
     }
 

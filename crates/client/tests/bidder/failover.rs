@@ -25,15 +25,34 @@ struct Rush {
     close: Time,
 }
 
+fn set_distances(exchange: &Exchange) {
+    exchange.world.set_distances(|from, to| {
+        let is_one_site = from.split(':').next() == to.split(':').next();
+        if is_one_site { Duration::ZERO } else { HOP }
+    });
+}
+
+/// Gives the first close, which is a minute away.
+async fn schedule(exchange: &Exchange, period: Duration) -> Time {
+    let schedule = Schedule {
+        round: 0,
+        close: exchange.world.now() + 3 * A_WHILE,
+        period,
+    };
+    let change = Change::Reschedule {
+        deployment: 0,
+        schedule,
+    };
+    exchange.admin.change(change).await.unwrap();
+    schedule.close
+}
+
 fn in_a_rush(spares: usize, play: impl AsyncFnOnce(Rush)) {
     let mut setup = Setup::default();
     setup.policy.spares = spares;
     setup.auctions = vec![setup.auctions[0].clone(); BIDS as usize + 1];
     test_with(setup, async |exchange| {
-        exchange.world.set_distances(|from, to| {
-            let is_one_site = from.split(':').next() == to.split(':').next();
-            if is_one_site { Duration::ZERO } else { HOP }
-        });
+        set_distances(&exchange);
         set_reserves(&exchange, 500).await;
         let parties = || (1..=3).map(|number| Party { number, ..CARRIER });
         let bidder = |party| Bidder {
@@ -46,22 +65,13 @@ fn in_a_rush(spares: usize, play: impl AsyncFnOnce(Rush)) {
             bidders: parties().map(bidder).collect(),
         };
         exchange.admin.change(admission).await.unwrap();
-        let schedule = Schedule {
-            round: 0,
-            close: exchange.world.now() + 3 * A_WHILE,
-            period: 30 * A_WHILE,
-        };
-        let change = Change::Reschedule {
-            deployment: 0,
-            schedule,
-        };
-        exchange.admin.change(change).await.unwrap();
+        let close = schedule(&exchange, 30 * A_WHILE).await;
         let carriers = join_all(parties().map(|party| exchange.client(party))).await;
         join_all(carriers.iter().map(|it| send(it, offer(0, 200)))).await;
         let rush = Rush {
             exchange,
             carriers,
-            close: schedule.close,
+            close,
         };
         play(rush).await;
     });
@@ -143,6 +153,79 @@ fn with_two_down_a_thirds_worker_loses_power() {
 #[test]
 fn with_two_down_a_thirds_worker_is_killed() {
     lose_a_worker_with_two_down(|it| _ = it.kill());
+}
+
+/// Finding 1941. The two have lost only their control nodes, so their gateways still answer.
+#[test]
+fn no_timely_posting_is_refused_in_a_short_round() {
+    for millis in [-4_000, -2_500, -1_000, -300] {
+        let mut setup = Setup::default();
+        setup.policy.spares = 1;
+        test_with(setup, async |exchange| {
+            set_distances(&exchange);
+            let shipper = exchange.client(SHIPPER).await;
+            let close = schedule(&exchange, 10 * SECOND).await;
+            let owner = owners(&exchange).await.remove(0);
+            let rush = Rush {
+                exchange,
+                carriers: Vec::new(),
+                close,
+            };
+            rush.at(-30_000).await;
+            (5..7).for_each(|it| rush.exchange.node(it, 0).crash());
+            let posting = async |number: u32| {
+                rush.until(close - 2 * BID_GAP * number).await;
+                let fate = post(&shipper, load(number.into(), 100, None)).await;
+                assert_eq!(fate, Fate::Saved, "number {number}, lost at {millis} ms");
+            };
+            let fault = async {
+                rush.at(millis).await;
+                owner.crash_silently();
+            };
+            futures::join!(join_all((1..=12).map(posting)), fault);
+        });
+    }
+}
+
+#[test]
+fn a_bidder_finds_a_spare_that_its_file_lacks() {
+    let mut setup = Setup::default();
+    setup.policy.spares = 1;
+    test_with(setup, async |exchange| {
+        exchange.world.sleep(A_WHILE).await;
+        let owner = owners(&exchange).await.remove(0);
+        let mut config = exchange.config(CARRIER);
+        config.cluster.operators[0].gateways = vec![owner.name().into()];
+        let carrier = Client::start(exchange.machine(CARRIER).boot(), config).await;
+        for (operator, number) in (5..7).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+            exchange.node(operator, number).crash();
+        }
+        exchange.world.sleep(A_WHILE).await;
+        owner.pause();
+        let lost = exchange.world.now();
+        assert_eq!(send(&carrier.unwrap(), offer(0, 100)).await, Fate::Saved);
+        let took = exchange.world.now().since(lost);
+        println!("saved after {took:?}");
+        assert!(took < 5 * SECOND, "{took:?}");
+    });
+}
+
+/// The last round's sheets would take the spare's line just when the bidders need it.
+#[test]
+fn a_spare_fetches_a_published_rounds_record_and_not_its_books() {
+    let mut setup = Setup::default();
+    setup.policy.spares = 1;
+    test_with(setup, async |exchange| {
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(send(&carrier, offer(0, 100)).await, Fate::Saved);
+        exchange.results(&carrier).await;
+        exchange.world.sleep(A_WHILE).await;
+        owners(&exchange).await[0].crash();
+        exchange.world.sleep(A_WHILE).await;
+        let paths = exchange.world.paths();
+        assert_eq!(paths.get("record-adopted"), Some(&1));
+        assert_eq!(paths.get("search-book"), None);
+    });
 }
 
 #[test]

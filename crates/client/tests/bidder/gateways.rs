@@ -154,7 +154,6 @@ fn a_party_that_is_admitted_while_workers_are_cut_off_can_bid() {
 
 /// Finding 1459. The four operators that it still reaches know where the others are.
 #[test]
-#[should_panic(expected = "a bidder whose file has old addresses of 3 operators is stranded")]
 fn a_bidder_learns_the_addresses_that_have_changed_since_its_file() {
     test(async |exchange| {
         for moved in [2, 3] {

@@ -99,6 +99,7 @@ fn a_bidder_whose_homes_die_bids_and_gets_its_results() {
 fn directions_to(address: &str) -> Reply {
     let home = ShardHome {
         address: address.into(),
+        is_listed: true,
         incarnation: Incarnation::MAX,
     };
     Reply::Directions(Directions {
@@ -150,6 +151,35 @@ fn a_cheater_cannot_aim_a_bidder_at_an_address_that_is_not_its_gateway() {
         let (lie, _) = false_homes(["victim:1"; 2]);
         let _carrier = exchange.client_hearing(CARRIER, lie).await;
         assert!(victim.timeout(A_WHILE, listener.accept()).await.is_none());
+    });
+}
+
+/// Operator 0 has the others name the victim, and none of their files lists it.
+#[test]
+fn nor_through_the_others_while_the_bidder_needs_it() {
+    test(async |exchange| {
+        let victim = exchange.world.machine("victim:1").boot();
+        let key = operator_key(OperatorId(0));
+        let mut listener = victim.listen("victim:1", &key).await.unwrap();
+        let lie: Lie = Arc::new(|from, mut reply| {
+            if let Reply::Directions(directions) = &mut reply {
+                directions.homes[0] = ShardHome {
+                    address: "victim:1".into(),
+                    is_listed: from.0 < 2,
+                    incarnation: 9,
+                };
+            }
+            Some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        for (operator, worker) in (0..3).flat_map(|it| [(it, 1), (it, 2)]) {
+            exchange.node(operator, worker).crash();
+        }
+        tokio::select! {
+            biased;
+            _ = send(&carrier, offer(0, 100)) => panic!("four operators have saved a bid"),
+            called = victim.timeout(3 * A_WHILE, listener.accept()) => assert!(called.is_none()),
+        }
     });
 }
 

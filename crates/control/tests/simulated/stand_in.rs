@@ -150,6 +150,7 @@ impl Told {
             Feed::Seat { .. }
             | Feed::Tick
             | Feed::Spares(_)
+            | Feed::Gateways(_)
             | Feed::Homes(_)
             | Feed::Unpublished(_)
             | Feed::WantResult(_)

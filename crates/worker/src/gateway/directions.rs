@@ -20,9 +20,15 @@ use std::{collections::BTreeMap, sync::Arc};
 const PEERS_PUSHES_MAX: usize = 4;
 
 fn of_shard(view: &FeedState, deployment: DeploymentId, index: u16) -> Directions {
-    let home = |operator| ShardHome {
-        address: (view.route(operator, deployment, index).unwrap_or_default()).into(),
-        incarnation: (view.ledger).incarnation(Scope::Shard { deployment, index }, operator),
+    let scope = Scope::Shard { deployment, index };
+    let home = |operator: OperatorId| {
+        let address = String::from(view.route(operator, deployment, index).unwrap_or_default());
+        let gateways = view.gateways.get(operator.index());
+        ShardHome {
+            is_listed: gateways.is_some_and(|it| it.contains(&address)),
+            address,
+            incarnation: view.ledger.incarnation(scope, operator),
+        }
     };
     let operators = view.ledger.roster().committee().operators();
     Directions {

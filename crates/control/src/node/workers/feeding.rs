@@ -137,7 +137,9 @@ impl ControlNode {
         worker.counters.awaits = None;
 
         let start = self.encoded_start();
+        let contacts = self.context.config.cluster.operators.iter();
         let mut opening = vec![
+            Feed::Gateways(contacts.map(|it| it.gateways.clone()).collect()),
             Feed::Erase(self.vault.contents.erased.clone()),
             Feed::Homes(self.vault.contents.layout.stamped_homes()),
         ];

@@ -64,7 +64,9 @@ impl ControlNode {
             idle.max_by_key(|it| it.mirrors.contains(&shard))
         } else {
             // Nobody else can bring the shard back, so this one does even if it has taken another.
-            fit.find(|it| it.mirrors.contains(&shard))
+            // But it must have outlived the owner.
+            let is_heard = |it: &Worker| survey.now.since(it.presence.heard) < timing::HEDGE;
+            fit.find(|it| it.mirrors.contains(&shard) && is_heard(it))
         };
         Some(chosen?.address.clone())
     }
