@@ -52,3 +52,12 @@ With two operators down, 60 ms apart, and bids every 250 ms, results came so lon
 | killed | 13.0 → 0.8 | 16.8 → 0.8 | 17.4 → 0.8 | 19.4 → 1.4 | 4.0 → 2.0 |
 
 The earlier runs had no terms, so their clearing was 0.6 s shorter.
+
+## A spare at a national market's size
+
+On separate machines, with 140,000 sheets in a shard's round, a spare had its open windows 2.5 s after the move, and bidders had receipts only after 16 to 20 s.
+It also opened the three published rounds that the ledger remembered. It sent for their books, began to clear them again, and granted no version until all were recovered.
+
+An agreed window brings no grants, so it now grants once the open ones are recovered. And of a window whose voucher is in the log it fetches only the record, since five have stored that.
+
+**Found by the tests.** With the shorter silence a control node moved a shard to a spare that had died with its worker, and then to the same spare five times a second. A spare must now have been heard within the last half second.

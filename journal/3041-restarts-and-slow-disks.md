@@ -28,6 +28,6 @@ Timeouts doubled until one was long enough, and fell back with each final block.
 Now each heartbeat says how long its sender's flushes take, and a view allows for the slowest disk of the quickest five, up to 5 s. Two cheaters cannot raise that while five honest operators vote.
 The figure is the shorter of the last two flushes, or the age of one that is under way, so a single stall counts only while it lasts.
 
-A block now takes three flushes, 12 s. The simulated round had not ended after 540 s before. With this change alone it took 147 to 159 s, of which the last close to the results took about 22. The rest was a close that moved ten times.
+A block now takes three flushes, 12 s. The simulated round had not ended after 540 s before. With this change alone it took 147 to 159 s, of which the last close to the results took 26. The rest was a close that moved ten times.
 
 **Not done.** The last flush could overlap the clearing, if shares could leave before the block is on the disk. That would save one in five, and the argument for a [resumption](../docs/protocol/recovery.md#after-a-disaster) rests on it.

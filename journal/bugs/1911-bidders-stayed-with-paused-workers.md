@@ -33,3 +33,7 @@ Two of those tests failed in turn whenever another change shifted the simulator'
 After 3 to 5 s of silence the bidder left the sibling and dialled the hung worker again, so it missed a move that came later. It now stands by during that call too.
 `a_gateway_that_hangs_is_left_within_a_rush` runs nine more seeds, and the bid takes 10.5 s in all ten. That the 8.3 s had this cause is not shown.
 `a_bidder_leaves_paused_workers_whose_shard_has_moved` has since passed under each of the seeds 1 to 200, in 2.5 to 4.91 of its 5 s.
+
+## Since
+
+[The other operators now say where the shard has gone](../3040-bidders-are-told-where-to-go.md), so a bidder stands by only near a close, and only while three or more operators are silent. The dialling of overloaded workers' siblings there remains, and so does the wait for three workers without spares.

@@ -416,7 +416,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1456](1456-workers-cut-off-from-their-control-nodes.md) | Workers that are cut off from their control nodes keep a newcomer out (finding 1456, open) |
 | [1457](1457-dead-workers-hold-up-a-motion.md) | Three dead workers keep a motion from being in force (finding 1457, open) |
 | [1458](1458-a-damaged-snapshot-needs-the-cold-store.md) | A node with a damaged snapshot needed its cold store (finding 1458) |
-| [1459](1459-an-old-cluster-file.md) | An old cluster file can leave a node or a bidder stranded (finding 1459, open) |
+| [1459](1459-an-old-cluster-file.md) | An old cluster file can leave a node or a bidder stranded (finding 1459, partly open) |
 | [1460](1460-one-operator-delays-a-renewal.md) | One operator can delay each renewal of seeds (finding 1460) |
 | [1461](1461-hundreds-of-restarts.md) | Hundreds of quick restarts slow the next ones (finding 1461, open) |
 | [1462](1462-what-only-grows.md) | Some memory and some files only grow (finding 1462, open) |
@@ -563,7 +563,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1935](1935-a-load-took-other-freights-award.md) | A load was called awarded for another device's freight |
 | [1937](1937-an-accounts-loads-never-ran-under-a-successor.md) | An account's loads never ran under a successor |
 | [1938](1938-the-webhook-skipped-after-lost-events.md) | After its events were lost, the webhook skipped new ones |
-| [1941](1941-bidders-stayed-with-one-lost-worker.md) | Bidders stayed with one lost worker while a quorum of gateways answered (partly open) |
+| [1941](1941-bidders-stayed-with-one-lost-worker.md) | Bidders stayed with one lost worker while a quorum of gateways answered |
 | [1951](1951-a-successor-left-a-quota-of-nothing.md) | A successor left a party no sheets and no bids (finding 1951) |
 | [1952](1952-default-quotas-pass-for-chosen-ones.md) | Default quotas pass for chosen ones (finding 1952) |
 | [1953](1953-a-mistaken-successor-stranded-a-role.md) | The remedy for a mistaken successor stranded a role (finding 1953) |

@@ -31,6 +31,14 @@ struct State {
 }
 
 impl State {
+    /// Whether the operator's gateway has yet to name the home that the others have.
+    fn is_overruled(&self, operator: OperatorId) -> bool {
+        self.heard.get(&operator).is_some_and(|own| {
+            let followed = self.followed.get(&(operator, own.shard));
+            followed > Some(&own.homes[operator.index()].incarnation)
+        })
+    }
+
     /// The shard and the operator's home there, if t + 1 others give a later one than we know of.
     fn later_home(&self, operator: OperatorId, committee: Committee) -> Option<(u16, ShardHome)> {
         let own = self.heard.get(&operator);
@@ -106,11 +114,8 @@ impl KnownHomes {
             .await;
     }
 
-    fn has_confirmed(&self, operator: OperatorId, home: &ShardHome) -> bool {
-        self.state.read(|state| {
-            let own = state.heard.get(&operator);
-            own.is_some_and(|it| it.homes[operator.index()].incarnation >= home.incarnation)
-        })
+    fn is_overruled(&self, operator: OperatorId) -> bool {
+        self.state.read(|it| it.is_overruled(operator))
     }
 
     /// Gives each such home once. Cancelling this loses nothing.
@@ -161,7 +166,7 @@ impl Connection {
         loop {
             let (home, is_new) = self.until_directed().await;
             if home.address == present {
-                if !self.has_outlasted_restart(&home).await {
+                if !self.has_outlasted_restart().await {
                     return false;
                 }
             } else if is_new {
@@ -170,7 +175,7 @@ impl Connection {
         }
     }
 
-    /// Waits until we cannot do without the operator, and its home is at an address that our cluster file
+    /// Waits until our link does not serve, and the operator's home is at an address that our cluster file
     /// lacks. Not sooner, since our file may have another name for it, as a browser's has.
     pub(super) async fn until_file_is_outdated(&self) -> String {
         loop {
@@ -178,9 +183,16 @@ impl Connection {
                 .homes
                 .until_listed(self.operator, &self.contact.gateways))
             .await;
-            self.until_needed().await;
+            tokio::select! {
+                biased;
+                () = self.homes.state.until(|it| it.is_overruled(self.operator)) => {}
+                () = self.until_needed() => {}
+            }
             self.host.sleep(self.eager_pause()).await;
-            if self.rpc.link(self.operator).is_none() || self.unresponsive.includes(self.operator) {
+            if self.rpc.link(self.operator).is_none()
+                || self.unresponsive.includes(self.operator)
+                || self.homes.is_overruled(self.operator)
+            {
                 tracing::info!(path = "address-learnt", operator = %self.operator, address, "the cluster file lacks a gateway");
                 return address;
             }
@@ -189,17 +201,17 @@ impl Connection {
 
     /// Our link may be to the new process, which is busy with all its bidders' handshakes. Otherwise its
     /// machine resets the link, or TCP has backed off too far to find that out.
-    async fn has_outlasted_restart(&self, home: &ShardHome) -> bool {
+    async fn has_outlasted_restart(&self) -> bool {
         let patience = self.rpc.timeout(timing::RETRY);
         self.host.sleep(patience).await;
         let Some(link) = self.rpc.link(self.operator) else {
             return true;
         };
-        if !self.homes.has_confirmed(self.operator, home) {
+        if self.homes.is_overruled(self.operator) {
             link.send(codec::encode(&Request::KeepAlive));
             self.host.sleep(2 * patience).await;
         }
-        self.homes.has_confirmed(self.operator, home) || link.is_acknowledged()
+        !self.homes.is_overruled(self.operator) || link.is_acknowledged()
     }
 }
 

@@ -289,7 +289,8 @@ fn a_finished_rule_keeps_no_links_that_take_quic_and_its_records_reach_a_new_dis
         site.start_worker(6, 0);
         site.serving(6).await;
     });
-    assert_eq!(findings.count("record-adopted"), 2);
+    // A retired rule runs one more round.
+    assert_eq!(findings.count("record-adopted"), 3);
 }
 
 /// Takes the place of operator 0's worker, and gives the kinds of link that operator 6 dials there.
