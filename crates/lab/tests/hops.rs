@@ -359,7 +359,8 @@ fn two_cheaters_who_void_their_holds_add_one_trip_through_the_log() {
 #[test]
 fn a_leader_that_stalls_adds_less_than_five_hops() {
     let hops = count("one stalls", HOP, 1, Trouble::Stalling(1)).hops;
-    assert!((FIVE_HOPS..10.0).contains(&hops));
+    // Bidders race the close here, so a seal may wait for the last words.
+    assert!((FIVE_HOPS..SIX_HOPS + 4.5).contains(&hops));
 }
 
 /// In the simulator only some peers notice a kill at once, so it is hardly better than a power cut.

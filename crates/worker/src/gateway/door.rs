@@ -5,7 +5,7 @@
 //! interval that any driver asks for. Beats are on the wall clock, so all operators cut the same
 //! batches, and one sighting of each peer covers a whole batch. A wrong clock costs only that saving.
 //!
-//! A link that has brought a sheet or a sign of life is lent to the door by its task (`bidder`). What comes on it then
+//! A link that has brought a sheet or fallen silent is lent to the door by its task (`bidder`). What comes on it then
 //! waits in the kernel until the beat. The door gives the link back with the first request that is not
 //! small and quick, or that its party must wait for. So a conversation waits for one beat at most, and
 //! a flood takes no more than [`LINK_BYTES_A_BEAT`] of the door's time.
@@ -22,6 +22,7 @@ use bulkhead_host::{LinkSet, Member, Receiver, Sender};
 use bulkhead_primitives::{DeploymentId, Instant, Party, Shard};
 use bulkhead_protocol::sheet::Sheet;
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, sync::Arc, task::Poll, time::Duration};
 use tokio::sync::{Notify, oneshot};
@@ -142,12 +143,14 @@ impl Door {
     }
 
     /// Ends once the drivers have all that had been let in, and what was waiting in the door's sockets.
-    pub async fn sweep(&self) {
+    ///
+    /// It begins with the call. A pass that came between a close and its sweep would take what it finds for late.
+    pub fn sweep(&self) -> impl Future<Output = ()> + use<> {
         let (done, swept) = oneshot::channel();
         self.tray.lock().sweeps.push(done);
         self.bell.notify_one();
         self.sweep_bell.notify_one();
-        swept.await.ok();
+        swept.map(drop)
     }
 
     fn note_pass(&self, began: Instant, now: Instant) {
