@@ -32,7 +32,7 @@ Ids follow from the record, and the other market's events have no place in this 
 | Hold the feed until the other market has caught up | Its open round may never close |
 | **In the upper half of the last page that has been read** | Chosen. Every reader is before that, and the record's next page is after it |
 
-Such an id is the folder's own. A lost stage that turns up had the same fault: its award took an id behind its readers. It now comes late too.
+Such an id was the folder's own, as were those of a lost stage that turned up. [3000](3000-one-id-for-each-event.md) has replaced this.
 
 ## References from before the migration
 
@@ -43,6 +43,5 @@ A poster reads all such rounds before it posts a reference that is not live. Tha
 
 At first only awards were read in this way. An independent test then had a load awarded that was cancelled before the migration (finding 2601). A poster now reads its sheets of each such round.
 A withdrawal counts as a cancellation, unless it only moved the load to a later version, or a draft was added after it. A reference that was merely posted takes `again=0`, and is in no list, since another device may hold it as a draft.
-A new folder reads the latest rounds first. So for a moment it can list as cancelled a load whose last auction, in an earlier round, has awarded it.
-
-The events of loads that an earlier release told are still each folder's own, with ids of their own (finding 2602).
+A new folder reads the latest rounds first. So for a moment it listed as cancelled a load whose last auction, in an earlier round, had awarded it.
+Such a cancellation is now kept aside until every round of every version is read.

@@ -20,3 +20,5 @@ The records do not say who listed an auction. If administrators have listed one 
 
 A result names its load, so an equal auction of the administrators no longer matters: `an_award_has_its_reference_beside_an_equal_auction_of_the_administrators` (cli).
 For a round from before the migration, the agent pairs the party's own sheets with its results. Where an equal auction leaves that open, no record can tell, so it calls each such posting `unknown` and posts it only on its owner's word.
+It first paired only by counting equal parameters, which gave up beside any equal auction. It now also uses that one party's postings were listed in a row: `its_neighbours_tell_a_posting_from_an_equal_auction_of_the_administrators`.
+Two rows that fit equally well stay open for good, as they did in 4760f03e.

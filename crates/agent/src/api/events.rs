@@ -45,6 +45,9 @@ struct Page {
     /// How long to wait if there is no later one yet. The default is 0.
     #[serde(default)]
     wait_ms: u32,
+    /// Give what release 4760f03e or an earlier one has told in this folder, under its ids.
+    #[serde(default)]
+    earlier: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -118,8 +121,11 @@ fn check_url(url: &str) -> Result<(), &'static str> {
 ))]
 async fn list_events(
     State(context): Shared,
-    Query(Page { after, wait_ms }): Query<Page>,
+    Query(Page { after, wait_ms, earlier }): Query<Page>,
 ) -> Result<Json<Vec<Event>>, Problem> {
+    if earlier {
+        return Ok(Json(context.earlier_events(after, PAGE_EVENTS).await));
+    }
     context.check_position(after)?;
     let wait = Duration::from_millis(wait_ms.into());
     Ok(Json(context.events(after, PAGE_EVENTS, wait).await?))

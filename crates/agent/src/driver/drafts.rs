@@ -25,7 +25,7 @@ use std::{
 };
 
 impl Bidder {
-    fn first_round_of_loads(&self) -> u64 {
+    pub(super) fn first_round_of_loads(&self) -> u64 {
         let welcome = self.client.welcome();
         let migration = welcome.genesis.migration.as_ref();
         let market = migration.and_then(|it| it.markets.get(welcome.deployment as usize));
@@ -33,7 +33,7 @@ impl Bidder {
     }
 
     /// Those that this folder has of the party's for a round. They were sent in the round before.
-    async fn postings_for(&self, round: u64) -> Result<Postings> {
+    pub(super) async fn postings_for(&self, round: u64) -> Result<Postings> {
         let mut postings = Postings::default();
         let shape = self.interface().parameter_shape();
         for progress in self.client.sheets(round - 1).await? {
@@ -50,10 +50,15 @@ impl Bidder {
         Ok(postings)
     }
 
-    /// The rounds for which the party may have sent postings. Two were open at the migration.
+    /// The first round for which an earlier release cannot have sent anything. Two were open at the migration.
+    pub(super) fn first_round_of_this_release(&self) -> u64 {
+        self.first_round_of_loads() + OPEN_ROUNDS + 1
+    }
+
+    /// The rounds for which the party may have sent postings.
     fn rounds_of_postings(&self) -> Range<u64> {
         let is_migrated = self.client.welcome().genesis.migration.is_some();
-        let end = self.first_round_of_loads() + OPEN_ROUNDS + 1;
+        let end = self.first_round_of_this_release();
         1..if is_migrated && self.may_post() {
             end
         } else {
@@ -145,14 +150,33 @@ impl Bidder {
 
     /// Takes in ends that are in none of this market's news.
     pub(super) async fn take_ends(&self, ended: Vec<Load>) -> Result<()> {
+        let draft = |state: &State| Ok(state.market.end_elsewhere(&ended));
+        self.store.change(draft).await
+    }
+
+    /// Shows the cancellations of these, once every round that could have awarded them is read.
+    async fn settle(&self, references: &BTreeSet<Reference>) -> Result<()> {
         let draft = |state: &State| {
-            let loads = &state.market.loads;
-            let new = Vec::from_iter(ended.iter().filter_map(|it| loads.ended_elsewhere(it)));
-            Ok(Vec::from_iter(
-                (!new.is_empty()).then_some(Change::EndedElsewhere(new)),
-            ))
+            let unsettled = state.market.loads.unsettled.keys();
+            let due = Vec::from_iter(unsettled.filter(|it| references.contains(it)).cloned());
+            Ok(Vec::from_iter((!due.is_empty()).then_some(Change::Settled(due))))
         };
         self.store.change(draft).await
+    }
+
+    /// Ends only if the disk fails.
+    pub(super) async fn settle_cancellations(&self) -> Result<Infallible> {
+        let unsettled = |state: &State| {
+            let references = BTreeSet::from_iter(state.market.loads.unsettled.keys().cloned());
+            (!references.is_empty()).then_some(references)
+        };
+        loop {
+            let references = self.store.until(unsettled).await;
+            while !self.has_all_awards() {
+                self.host.sleep(timing::BACKOFF_MIN).await;
+            }
+            self.settle(&references).await?;
+        }
     }
 
     /// Waits until the rounds from before loads are read, but for one that is still under way. Gives its postings.
@@ -207,6 +231,7 @@ impl Bidder {
             if other.store.state().market.loads.listed + OPEN_ROUNDS < other.calendar().open.round {
                 return Err(Problem::unreachable());
             }
+            other.settle(references).await?;
             let unlisted = other.unlisted_rows().await?;
             let find = |it| other.store.state().market.loads.get(it, &unlisted);
             let loads = Vec::from_iter(references.iter().filter_map(find));
@@ -223,6 +248,7 @@ impl Bidder {
             self.take_posted(used.into_iter()).await?;
             self.take_ends(loads).await?;
         }
+        self.settle(references).await?;
         Ok(running)
     }
 
@@ -295,6 +321,7 @@ impl Bidder {
                     .collect(),
                 )
                 .await?;
+                self.settle(&references).await?;
             }
             self.host.sleep(timing::RESEND_MAX).await;
         }

@@ -48,7 +48,7 @@ impl AgentContext {
         let is_ahead = open.is_some_and(|it| page::round_at(id) > it.round + OPEN_ROUNDS);
         if is_ahead || !page::is_position(id) {
             return Err(Problem::invalid(
-                "that id is from an earlier release or another market; start again from 0, and tell repeats by their keys",
+                "that id is from an earlier release or another market; start again from 0, and tell repeats by their keys. What an earlier release has told is in `/v1/events?earlier=true`",
             ));
         }
         Ok(())
@@ -114,6 +114,13 @@ impl AgentContext {
         }
     }
 
+    /// Up to so many of those that an earlier release has told in this folder, after one of its ids.
+    pub async fn earlier_events(&self, after: u64, most: usize) -> Vec<Event> {
+        let all: Option<Vec<Event>> = self.store.read("", Shelf::Events, Page::EARLIER).await;
+        let later = all.into_iter().flatten().filter(|it| it.id > after);
+        later.take(most).collect()
+    }
+
     /// A listing can be read before the results of the round before it. Its events and awards wait behind those.
     async fn await_listed_ends(&self) {
         let listed = self.store.state().market.loads.listed;
@@ -148,6 +155,9 @@ impl AgentContext {
         let Some(bidder) = self.bidder.borrow().clone() else {
             return true;
         };
+        if page::source_of(position) == Source::Import && !bidder.has_copied_other_versions() {
+            return true;
+        }
         let rounds = page::round_at(position)..bidder.awaited.borrow().round;
         let history = &self.store.state().market.history;
         !history.missing(Feed::Events, rounds).is_empty()
@@ -259,14 +269,11 @@ impl AgentContext {
     /// An award that was imported or copied may be of another market, which takes a client of its own.
     pub async fn prove(&self, bidder: &Bidder, award: &Award) -> Result<Proof, Error> {
         let _alone;
-        let source = page::source_of(award.id);
-        let is_own =
-            !matches!(source, Source::Import | Source::Late) || bidder.has_run(award).await;
-        let client = if is_own && source == Source::Import {
+        let client = if page::source_of(award.id) != Source::Import {
+            bidder.client.clone()
+        } else if bidder.has_run(award).await {
             // The name stands for this very market in a cluster that is gone.
             return Err(Error::NoSuchAuction(award.auction));
-        } else if is_own {
-            bidder.client.clone()
         } else if let Some(client) = bidder.client_of_other_version(award).await {
             client
         } else {
@@ -296,7 +303,9 @@ impl AgentContext {
             return Ok(events.clone());
         }
         let read = async || {
-            let events: Vec<Event> = self.store.read(&key.0, Shelf::Events, page).await?;
+            let mut events: Vec<Event> = self.store.read(&key.0, Shelf::Events, page).await?;
+            // Another version's page grows before the state says so.
+            events.retain(|it| it.id <= summary.last(Feed::Events));
             Some(events).filter(|it| summary.is_of(it))
         };
         let mut events = read().await;
@@ -317,9 +326,9 @@ impl AgentContext {
     async fn remake(&self, page: Page) -> Result<()> {
         let bidder = self.bidder().await.map_err(Problem::into_error)?;
         match page.source() {
-            Source::Import | Source::Late => Ok(()),
+            Source::Import => Ok(()),
             Source::Listing { round } => bidder.read_ends(round).await.map(drop),
-            Source::Stage { round, stage } => bidder.reread(round, stage).await,
+            Source::Stage { round, stage } | Source::Loss { round, stage } => bidder.reread(round, stage).await,
         }
     }
 }

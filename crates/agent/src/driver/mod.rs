@@ -11,7 +11,6 @@ mod disowned;
 mod drafts;
 mod dropping;
 mod feed;
-mod late;
 mod listing;
 pub mod loads;
 mod news;
@@ -153,8 +152,6 @@ pub struct Membership {
     joined: Window,
     wanted: watch::Sender<Wanted>,
     other_versions: OtherVersions,
-    /// Held while a late page is made, since two would take the same ids.
-    telling_late: tokio::sync::Mutex<()>,
     empty_results: Mutex<BTreeMap<Window, Results>>,
     /// Shared while a bid is signed by hand. Standing bids are signed alone, so that they never replace one.
     signing: RwLock<()>,
@@ -333,7 +330,7 @@ impl AgentContext {
 
     async fn serve(&self, client: Client, focus: Focus, duty: Duty) -> Result<Infallible> {
         let bidder = self.enter(&client, focus).await?;
-        bidder.find_other_versions();
+        bidder.find_other_versions().await?;
         tokio::select! {
             biased;
             outcome = self.bid_under_each_version(bidder.clone(), duty) => outcome,
@@ -396,7 +393,6 @@ impl AgentContext {
             joined,
             wanted: self.wanted.clone(),
             other_versions: OtherVersions::default(),
-            telling_late: Default::default(),
             empty_results: Mutex::default(),
             signing: RwLock::default(),
             listed_profiles: ListedProfiles::default(),

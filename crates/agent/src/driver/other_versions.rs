@@ -1,28 +1,31 @@
 //! The markets that were other versions of the party's rule in format 12.
 //!
-//! A folder of that format read them all, and so does this one, until they end. Each gets a reader of its own, which
-//! signs nothing. A folder that has served there copies its events. Any poster's copies how its references have ended.
+//! A folder of that format read them all. So each gets a reader of its own, which signs nothing. Every folder copies its
+//! events, as far as an earlier release could have sent anything there. They go before round 0, in their own order,
+//! so their ids follow from the party's results. A poster's folder also copies how its references end, until that market does.
 
 use super::{AgentContext, Bidder, market_of};
 use crate::{
     model::{
         awards::Award,
-        events::Event,
-        history::Feed,
+        events::{self, Event},
+        history::{Feed, Reading, Summary},
         loads::UnlistedRows,
-        page::{self, Page, Source},
-        state::{Change, Copied},
+        page::Page,
+        state::{Change, Copied, State, deployment_of},
     },
     store::{Roll, Shelf},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bulkhead_client::{Client, Config, Error, Focus};
 use bulkhead_protocol::{genesis::MigratedMarket, timing};
 use futures::future::try_join_all;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    ops::Range,
     sync::Arc,
+    time::Duration,
 };
 use tokio::sync::watch;
 
@@ -31,7 +34,10 @@ pub type OtherVersions = watch::Sender<BTreeMap<String, OtherVersion>>;
 
 #[derive(Clone)]
 pub struct OtherVersion {
-    has_served: bool,
+    /// Where this market shows its events.
+    page: Page,
+    /// Whether the folder has all that it had told when the agent joined it.
+    is_caught_up: bool,
     /// `None` until its operators have answered.
     reader: Option<Reader>,
 }
@@ -42,12 +48,18 @@ struct Reader {
     bidder: Arc<Bidder>,
 }
 
+fn without_growing(state: &State, page: Page) -> Change {
+    let mut growing = state.market.history.growing.clone();
+    growing.remove(&page);
+    Change::Growing(growing)
+}
+
 impl AgentContext {
     /// Ends only if the disk fails, or results cannot be read.
     pub(super) async fn attend_other_versions(&self, own: &Bidder) -> Result<Infallible> {
         let all = own.other_versions.borrow().clone();
         let attend = async |(name, version): (String, OtherVersion)| {
-            while !self.attend_version(own, &name, version.has_served).await? {
+            while !self.attend_version(own, &name, version.page).await? {
                 own.other_versions
                     .send_modify(|it| drop(it.insert(name.clone(), version.clone())));
             }
@@ -59,13 +71,16 @@ impl AgentContext {
     }
 
     /// Says whether all is copied. Otherwise a retired key has ended its client, and a new one can go on.
-    async fn attend_version(&self, own: &Bidder, name: &str, has_served: bool) -> Result<bool> {
+    async fn attend_version(&self, own: &Bidder, name: &str, page: Page) -> Result<bool> {
         let config = Config {
             deployment: name.into(),
             ..self.config.clone()
         };
         let client = match Client::start(self.host.clone(), config.clone()).await {
-            Err(Error::Unknown) => return Ok(true),
+            Err(Error::Unknown) => {
+                let unheld = |state: &State| anyhow::Ok(vec![without_growing(state, page)]);
+                return self.store.change(unheld).await.map(|()| true);
+            }
             outcome => outcome?,
         };
         let store = self.store.beside(&market_of(&client)).await?;
@@ -74,7 +89,8 @@ impl AgentContext {
         context.bidder.send_replace(Some(bidder.clone()));
         let reader = Reader { context, bidder };
         let version = OtherVersion {
-            has_served,
+            page,
+            is_caught_up: false,
             reader: Some(reader.clone()),
         };
         own.other_versions
@@ -83,17 +99,12 @@ impl AgentContext {
             biased;
             error = client.stopped() => Err(error.into()),
             Err(error) = reader.bidder.read_on() => Err(error),
-            Err(error) = own.copy_events(name, &reader), if has_served => Err(error),
-            outcome = own.copy_ends(name, &reader, has_served) => outcome,
+            outcome = own.copy(name, page, &reader) => outcome,
         };
         if client.may_be_misled() {
             return Ok(false);
         }
-        outcome?;
-        self.store
-            .make(Change::Copied(name.into(), Copied::All))
-            .await?;
-        Ok(true)
+        outcome.map(|()| true)
     }
 }
 
@@ -113,21 +124,45 @@ impl Bidder {
         self.other_markets().next().is_some()
     }
 
+    fn copied(&self, name: &str) -> Option<Copied> {
+        self.store.state().market.other_versions.get(name).copied()
+    }
+
+    /// That which leaves nothing to copy.
+    fn enough_copied(&self) -> Copied {
+        if self.may_post() { Copied::All } else { Copied::Events }
+    }
+
     /// Until this is called, there seem to be none.
-    pub(super) fn find_other_versions(&self) {
+    pub(super) async fn find_other_versions(&self) -> Result<()> {
         let cluster = self.client.roster().origin().to_string();
-        let state = self.store.state();
         let mut all = BTreeMap::new();
+        let mut growing = BTreeSet::new();
         for (id, market) in self.other_markets() {
-            let prefix = format!("{cluster:.16}-d{id}-");
-            let has_served = state.other_markets.keys().any(|it| it.starts_with(&prefix));
-            let is_copied = state.market.other_versions.get(&market.name) == Some(&Copied::All);
-            if !is_copied && (has_served || self.may_post()) {
-                let reader = None;
-                all.insert(market.name.clone(), OtherVersion { has_served, reader });
+            let copied = self.copied(&market.name);
+            if copied >= Some(self.enough_copied()) {
+                continue;
             }
+            let deployment = format!("{cluster:.16}-d{id}");
+            let page = self.store.state().import_page(&deployment);
+            let page = page.context("the folder has served in too many markets")?;
+            if !self.store.state().imported.contains_key(&deployment) {
+                let taken = Change::Imported(deployment, page, Summary::default());
+                self.store.make(taken).await?;
+            }
+            growing.extend(copied.is_none().then_some(page));
+            let version = OtherVersion {
+                page,
+                is_caught_up: false,
+                reader: None,
+            };
+            all.insert(market.name.clone(), version);
+        }
+        if growing != self.store.state().market.history.growing {
+            self.store.make(Change::Growing(growing)).await?;
         }
         self.other_versions.send_replace(all);
+        Ok(())
     }
 
     /// Waits until the operators of each have answered.
@@ -159,80 +194,121 @@ impl Bidder {
 
     /// Whether the folder shows all awards that the other versions had made when the agent joined them.
     pub(super) fn has_copied_other_versions(&self) -> bool {
-        let all = self.other_versions.borrow().clone();
-        let mut served = all.iter().filter(|(_, it)| it.has_served);
-        served.all(|(name, it)| {
-            it.reader
-                .as_ref()
-                .is_some_and(|it| self.has_copied(name, it))
-        })
+        self.other_versions.borrow().values().all(|it| it.is_caught_up)
     }
 
-    fn has_copied(&self, name: &str, reader: &Reader) -> bool {
-        reader.bidder.has_all_awards() && reader.context.is_last_position(self.copied_until(name))
-    }
-
-    fn copied_until(&self, name: &str) -> u64 {
-        match self.store.state().market.other_versions.get(name) {
-            Some(Copied::Until(id)) => *id,
-            _ => Page::listing(0).start(),
-        }
-    }
-
-    async fn copy_events(&self, name: &str, reader: &Reader) -> Result<Infallible> {
-        let market = &reader.bidder.market;
-        let page = self.store.state().imported.get(market).map(|it| it.0);
-        let mut imported = BTreeSet::new();
-        if let Some(page) = page {
-            let events: Option<Vec<Event>> = self.kept(Shelf::Events, page).await;
-            imported.extend(events.iter().flatten().map(Event::identity));
-        }
-        loop {
-            let next = reader
-                .context
-                .next_events(Feed::Events, self.copied_until(name));
-            let mut events = match next.await {
-                Ok(events) => events,
-                Err(error) => {
-                    tracing::warn!("the events of `{name}` cannot be read for now: {error:#}");
-                    self.host.sleep(timing::RESEND_MAX).await;
-                    continue;
-                }
-            };
-            let last = events.last().map_or(self.copied_until(name), |it| it.id);
-            // Its late events may have been copied from here.
-            let is_its_own = |event: &Event| {
-                page::source_of(event.id) != Source::Late
-                    || event.award().is_some_and(|it| it.deployment == name)
-            };
-            events.retain(|it| is_its_own(it) && !imported.contains(&it.identity()));
-            self.tell_late(events, || Change::Copied(name.into(), Copied::Until(last)))
-                .await?;
-        }
-    }
-
-    /// Returns once the other market has ended, and nothing is left to copy.
-    async fn copy_ends(&self, name: &str, reader: &Reader, has_served: bool) -> Result<()> {
+    /// Returns once nothing is left to copy.
+    async fn copy(&self, name: &str, page: Page, reader: &Reader) -> Result<()> {
         let other = &reader.bidder;
         let mut copied = None;
         loop {
-            let awaited = other.awaited.borrow().round;
-            let has_all = other.has_all_awards() && (!has_served || self.has_copied(name, reader));
-            let (listed, latest) = {
-                let market = &other.store.state().market;
-                (market.loads.listed, market.history.latest(Feed::Events))
+            let awaited = *other.awaited.borrow();
+            let has_all_awards = other.has_all_awards();
+            let (listed, is_settled) = {
+                let loads = &other.store.state().market.loads;
+                (loads.listed, loads.unsettled.is_empty())
             };
-            let revision = Some((listed, latest, has_all));
-            if std::mem::replace(&mut copied, revision) != revision {
+            let revision = Some((awaited, listed));
+            if has_all_awards && is_settled && copied != revision {
                 let loads =
                     Vec::from_iter(other.store.state().market.loads.all(&UnlistedRows::new()));
                 self.take_ends(loads).await?;
+                if self.copy_events(name, page, reader).await? {
+                    copied = revision;
+                    self.other_versions.send_modify(|all| {
+                        all.entry(name.into()).and_modify(|it| it.is_caught_up = true);
+                    });
+                }
             }
-            let is_over = |last| awaited > last && (listed > last || !other.may_post());
-            if has_all && other.last_round().is_some_and(is_over) {
+            let is_over = |last| awaited.round > last && (listed > last || !other.may_post());
+            if copied == revision && other.last_round().is_some_and(is_over) {
+                return self.store.make(Change::Copied(name.into(), Copied::All)).await;
+            }
+            if self.copied(name) >= Some(self.enough_copied()) {
                 return Ok(());
             }
-            self.host.sleep(timing::HEARTBEAT).await;
+            let pause = if copied.is_some() { timing::HEARTBEAT } else { timing::BACKOFF_MIN };
+            self.host.sleep(pause).await;
         }
+    }
+
+    /// Makes the other market's page anew. Says whether that has all that its reader has read.
+    async fn copy_events(&self, name: &str, page: Page, reader: &Reader) -> Result<bool> {
+        if self.copied(name) >= Some(Copied::Events) {
+            return Ok(true);
+        }
+        let other = &reader.bidder;
+        let retired = other.last_round().map_or(u64::MAX, |it| it + 1);
+        let end = other.first_round_of_this_release().min(retired);
+        let unread = other.awaited.borrow().round.min(end)..end;
+        // That listing has the ends of the loads that ran in the round before.
+        other.await_own_loads(unread.start).await;
+        let Some(mut theirs) = reader.all_events().await else {
+            self.host.sleep(timing::RESEND_MIN).await;
+            return Ok(false);
+        };
+        theirs.retain(|it| it.id < Page::loss(end, 0).start());
+        let all = events::number(page, theirs.clone())?;
+
+        let last_told = self.store.state().market.history.summary(page).last(Feed::Events);
+        let mut told: Vec<Event> = self.kept(Shelf::Events, page).await.unwrap_or_default();
+        told.retain(|it| it.id <= last_told);
+        let mut changes = Vec::new();
+        if all != told {
+            self.keep(Shelf::Events, page, &all).await?;
+            let deployment = deployment_of(&other.market).into();
+            changes.push(Change::Imported(deployment, page, Summary::of(&all)));
+            // A new folder's webhook is not sent that market's past.
+            let delivered = other.store.state().market.delivered;
+            let told = BTreeSet::from_iter(told.iter().map(Event::identity));
+            let new = all.into_iter().zip(theirs);
+            let new = new.filter(|(_, it)| Some(it.id) > delivered && !told.contains(&it.identity()));
+            changes.push(Change::Read(Reading {
+                late: new.map(|(event, _)| event).collect(),
+                ..Reading::default()
+            }));
+        }
+        let copied = if unread.is_empty() {
+            Some(Copied::Events)
+        } else if self.copied(name).is_some() || other.has_sent_for(unread).await? {
+            None
+        } else {
+            Some(Copied::Due)
+        };
+        let draft = |state: &State| {
+            if let Some(copied) = copied {
+                changes.extend([Change::Copied(name.into(), copied), without_growing(state, page)]);
+            }
+            anyhow::Ok(changes)
+        };
+        self.store.change(draft).await.map(|()| true)
+    }
+
+    /// Whether the party has a bid or a posting in one of these rounds, from any folder.
+    async fn has_sent_for(&self, rounds: Range<u64>) -> Result<bool> {
+        for round in rounds.start.saturating_sub(1)..rounds.end {
+            self.client.catch_up(round).await?;
+        }
+        for round in rounds {
+            let sheets = self.client.sheets(round).await?;
+            if sheets.iter().any(|it| !it.sheet.sheet.header.bids.is_empty())
+                || (round > 0 && !self.postings_for(round).await?.references().is_empty())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Reader {
+    /// `None` unless they can all be had now.
+    async fn all_events(&self) -> Option<Vec<Event>> {
+        let first = Page::listing(0).start();
+        let events = self.context.events(first, usize::MAX, Duration::ZERO).await;
+        let warn = |error: &_| tracing::warn!("another version's events cannot be read for now: {error:#}");
+        let events = events.inspect_err(warn).ok()?;
+        let last = events.last().map_or(first, |it| it.id);
+        self.context.is_last_position(last).then_some(events)
     }
 }

@@ -100,6 +100,7 @@ impl Bidder {
             never = self.client.keep_time() => match never {},
             outcome = self.follow_listings() => outcome,
             outcome = self.fill() => outcome,
+            outcome = self.settle_cancellations() => outcome,
         }
     }
 
@@ -258,22 +259,19 @@ impl Bidder {
             .await?;
         let ids = ids_through(round, stage, self.stages());
         reading.with_all_events.push(ids);
-        let (was_lost, was_found) = {
-            let history = &self.store.state().market.history;
-            (
-                history.lost().contains(&as_lost),
-                history.is_found(&as_lost),
-            )
-        };
-        if was_lost && !results.is_lost() {
-            // Readers have been told of the loss on its page, and have gone on.
-            let note = || Change::Found(as_lost.clone());
-            self.tell_late(events, note).await?;
-        } else if !was_found {
-            reading.lost.extend(results.is_lost().then_some(as_lost));
-            let page = Page::stage(round, stage);
+        if results.is_lost() {
+            let page = Page::loss(round, stage);
             reading.pages.extend(self.keep_events(page, events).await?);
+            reading.lost.push(as_lost);
+            return Ok(reading);
         }
+        let page = Page::stage(round, stage);
+        let was_lost = self.store.state().market.history.lost().contains(&as_lost);
+        if was_lost {
+            reading.found.push(as_lost);
+            reading.late = events::number(page, events.clone())?;
+        }
+        reading.pages.extend(self.keep_events(page, events).await?);
         Ok(reading)
     }
 

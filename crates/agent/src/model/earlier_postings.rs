@@ -1,6 +1,7 @@
 //! Which of a party's *postings* an auction was. Format 12 ran each as a plain auction, whose result has no reference.
 //!
-//! It listed one party's postings by rising reference, so those with equal parameters pair up in order.
+//! It listed one party's postings next to each other, by rising reference. If it has passed over some, those with
+//! equal parameters still pair up in order.
 
 use super::{
     awards::Award,
@@ -53,6 +54,7 @@ impl Postings {
 
     pub fn pair_with(&self, results: &[AuctionResult]) -> Pairing {
         let mut all = BTreeMap::<_, Alike>::new();
+        let mut listed = Vec::new();
         let mut rows = self.rows.iter().peekable();
         while let Some((&(reference, _), parameters)) = rows.next() {
             let Some(parameters) = parameters else {
@@ -62,15 +64,29 @@ impl Postings {
             alike.signed.insert(reference);
             if rows.peek().is_none_or(|((next, _), _)| *next != reference) {
                 alike.listed.push(reference);
+                listed.push(parameters);
             }
         }
-        for result in results.iter().filter(|it| it.load.is_none()) {
+        let run = only_run(&listed, results);
+        for result in run.unwrap_or(results).iter().filter(|it| it.load.is_none()) {
             if let Some(alike) = all.get_mut(&result.parameters.to_string()) {
                 alike.auctions.insert(result.auction);
             }
         }
         Pairing(all)
     }
+}
+
+/// The auctions in a row that have just these parameters. `None` unless there is exactly one such row.
+fn only_run<'a>(listed: &[&Value], results: &'a [AuctionResult]) -> Option<&'a [AuctionResult]> {
+    let fits = |run: &&[AuctionResult]| {
+        let mut pairs = (run[0].auction..).zip(listed).zip(*run);
+        pairs.all(|((auction, parameters), it)| {
+            it.auction == auction && it.parameters == **parameters && it.load.is_none()
+        })
+    };
+    let mut runs = results.windows(listed.len().max(1)).filter(fits);
+    runs.next().filter(|_| runs.next().is_none())
 }
 
 impl Pairing {
@@ -98,6 +114,7 @@ impl Pairing {
             })
         };
         let alike = self.0.get(&award.parameters.to_string());
+        let alike = alike.filter(|it| it.auctions.contains(&award.auction));
         let signed = alike.into_iter().flat_map(|it| &it.signed);
         signed.filter_map(suspect).collect()
     }
@@ -142,6 +159,16 @@ mod tests {
         assert_eq!(
             ends(&rows, &[1, 6, 5, 5]),
             json!([[], ["7 awarded"], ["9 awarded"], ["10 awarded"]])
+        );
+    }
+
+    /// Bug 1327.
+    #[test]
+    fn its_neighbours_tell_a_posting_from_an_equal_auction_of_the_administrators() {
+        let rows = [(1, 1, Some(5)), (2, 1, Some(6))];
+        assert_eq!(
+            ends(&rows, &[5, 5, 6, 6]),
+            json!([[], ["1 awarded"], ["2 awarded"], []])
         );
     }
 

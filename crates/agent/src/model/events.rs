@@ -5,7 +5,7 @@ use super::{
     confirming::{Confirming, OFFERED, WINNER, known_party},
     export,
     loads::{Load, LoadState, Loads},
-    page::Page,
+    page::{Page, Source},
     program::Description,
     recognition::is_award_under,
     results::{AuctionResult, Results},
@@ -174,17 +174,27 @@ impl Event {
 
 /// Gives a page's events their ids.
 pub fn number(page: Page, mut events: Vec<Event>) -> Result<Vec<Event>> {
-    ensure!(
-        events.len() <= page.room(),
-        "a party can have {} events in one stage",
-        page.room()
-    );
-    for (id, event) in (page.start() + 1..).zip(&mut events) {
-        event.id = id;
+    // A folder that has lost a stage's offers cannot count their drops, so what follows those does not depend on them.
+    let drops_max = match page.source() {
+        Source::Stage { stage: 1.., .. } => page.room() / 2,
+        _ => 0,
+    };
+    let mut place = 0;
+    for event in &mut events {
+        if !matches!(event.news, News::AwardDropped(_)) {
+            place = drops_max.max(place);
+        }
+        place += 1;
+        event.id = page.start() + place;
         if let News::AwardMade(award) = &mut event.news {
-            award.id = id;
+            award.id = event.id;
         }
     }
+    ensure!(
+        place <= page.room(),
+        "a party can have {} events in one stage",
+        page.room() - drops_max
+    );
     Ok(events)
 }
 

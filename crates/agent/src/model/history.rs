@@ -37,8 +37,8 @@ pub struct History {
     unpaged: RangeSet<u64>,
     /// These count as read, and are asked for once more at each start.
     lost: BTreeSet<LostRound>,
-    /// Those that have turned up. Their pages tell of the loss, and their events are on late ones.
-    found: BTreeSet<LostRound>,
+    /// The pages of the rule's other versions on which some event is still due. No reader is let past one.
+    pub growing: BTreeSet<Page>,
     /// How many clusters came before the one whose rounds these are. Only a folder of an earlier release can be behind.
     pub ancestors: Option<usize>,
 }
@@ -56,6 +56,10 @@ pub struct Reading {
     /// Those whose pages have been made since.
     pub paged: Vec<u64>,
     pub lost: Vec<LostRound>,
+    /// Lost stages that have turned up.
+    pub found: Vec<LostRound>,
+    /// Those of its events that the webhook may be past.
+    pub late: Vec<Event>,
 }
 
 impl Summary {
@@ -88,6 +92,8 @@ impl Reading {
         self.unpaged.extend(other.unpaged);
         self.paged.extend(other.paged);
         self.lost.extend(other.lost);
+        self.found.extend(other.found);
+        self.late.extend(other.late);
     }
 }
 
@@ -136,15 +142,7 @@ impl History {
             self.unpaged.remove(round..round + 1);
         }
         self.lost.extend(reading.lost);
-    }
-
-    pub fn find(&mut self, stage: LostRound) {
-        self.lost.remove(&stage);
-        self.found.insert(stage);
-    }
-
-    pub fn is_found(&self, stage: &LostRound) -> bool {
-        self.found.contains(stage)
+        self.lost.retain(|it| !reading.found.contains(it));
     }
 
     fn whole(&self, feed: Feed) -> &RangeSet<u64> {
@@ -186,9 +184,9 @@ impl History {
     pub fn next_stage(&self) -> (u64, u8) {
         let end = self.with_all_events.last().map_or(0, |ids| ids.end);
         match Page::of(end).source() {
-            Source::Import | Source::Late => (0, 0),
+            Source::Import => (0, 0),
             Source::Listing { round } => (round, 0),
-            Source::Stage { round, stage } => (round, stage),
+            Source::Stage { round, stage } | Source::Loss { round, stage } => (round, stage),
         }
     }
 
@@ -207,11 +205,13 @@ impl History {
     pub fn next_page(&self, feed: Feed, after: u64, listed: u64) -> Option<Page> {
         let mut pages = self.pages.range(Page::of(after)..);
         let (&page, _) = pages.find(|(_, summary)| summary.last(feed) > after)?;
+        if self.growing.range(Page::of(after)..page).next().is_some() {
+            return None;
+        }
         let horizon = self.whole(feed).get(&after).map_or(after, |ids| ids.end);
         let is_next = match page.source() {
             // A listing is read before its round's results.
             Source::Listing { round } if round <= listed => page.start() <= horizon,
-            Source::Late => Page::of(page.start()).start() <= horizon,
             _ => page.start() < horizon && self.whole(feed).contains(&page.start()),
         };
         is_next.then_some(page)
@@ -223,11 +223,7 @@ impl History {
         let known = self.with_all_awards.get(&first.start());
         let mut pages = self.pages.range(first..);
         let awarded = pages.find(|(_, summary)| summary.last_award > 0);
-        let lost = self
-            .lost
-            .union(&self.found)
-            .map(|it| it.round)
-            .filter(|it| *it >= round);
+        let lost = self.lost.iter().map(|it| it.round).filter(|it| *it >= round);
         let awarded = awarded.map(|(page, _)| round_at(page.start()));
         let unknown = known.map_or(round, |ids| round_at(ids.end));
         lost.chain(awarded).fold(unknown, u64::min)

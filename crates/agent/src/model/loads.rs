@@ -158,6 +158,8 @@ pub struct Loads {
     pub drafts: BTreeMap<Reference, Draft>,
     /// The references that an earlier release has posted. Another device may have one as a draft, so no list shows them.
     pub posted_earlier: BTreeSet<Reference>,
+    /// Cancellations that are in none of this market's news. No list shows one while an unread round may have awarded its load.
+    pub unsettled: BTreeMap<Reference, Load>,
 }
 
 /// What posting a reference would do.
@@ -478,6 +480,14 @@ impl Loads {
         references
             .into_iter()
             .filter_map(|reference| self.get(reference, unlisted))
+    }
+
+    /// Shows its cancellation, unless something graver has become known.
+    pub fn settle(&mut self, reference: &Reference) {
+        let cancelled = self.unsettled.remove(reference);
+        if let Some(load) = cancelled.and_then(|it| self.ended_elsewhere(&it)) {
+            self.put(load);
+        }
     }
 
     /// What this market is to show of an end that came before its loads, or in another market. `None` if it knows

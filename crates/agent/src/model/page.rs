@@ -3,15 +3,15 @@
 //! A round has a *page* for its listing, which ends loads, and one for each stage. An event's id is its page's number
 //! and its place there. No folder counts anything, so a reader's last id means the same to every folder of its party.
 //!
-//! Only what a folder copies from another market, or finds after it has told of its loss, cannot have that place. It
-//! goes [late](Page::late_after) on the last page that has been read.
+//! What tells of a stage's loss has a page of its own, so no id names two events. The events of the rule's other
+//! versions of format 12 come before round 0, each market's on one page.
 
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 const PAGE_IDS: u64 = 1 << 20;
-/// From here on, a page's ids are for late events.
-const FIRST_LATE: u64 = PAGE_IDS / 2;
+/// From here on, a page's ids tell of the loss of the next stage.
+const FIRST_OF_LOSS: u64 = PAGE_IDS / 2;
 /// A rule has 255 stages at most. Ids stay below 2^53, which JavaScript needs, for 33 million rounds.
 const ROUND_IDS: u64 = 256 * PAGE_IDS;
 /// The ids from here to round 0 are for [`Page::imported`]. Earlier releases gave out the ones below.
@@ -24,10 +24,8 @@ pub struct Page(u64);
 /// Where a page's events come from.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Source {
-    /// A folder of an earlier release had them, and they have no place in this market's record.
+    /// They have no place in this market's record.
     Import,
-    /// Another market's, or those of a lost stage that has turned up.
-    Late,
     Listing {
         round: u64,
     },
@@ -35,12 +33,21 @@ pub enum Source {
         round: u64,
         stage: u8,
     },
+    /// The folder could not have that stage.
+    Loss {
+        round: u64,
+        stage: u8,
+    },
 }
 
 impl Page {
-    /// `None` beyond the last of those that come before round 0.
-    pub fn imported(number: u64) -> Option<Self> {
-        Some(Self(FIRST_IMPORTED + number * PAGE_IDS)).filter(|it| it.0 < ROUND_IDS)
+    /// All that an earlier release has told, under the ids that it gave. It is in no feed.
+    pub const EARLIER: Self = Self(0);
+
+    /// Those before round 0, beginning with the one that a deployment's events take unless another's have it.
+    pub fn imported(deployment: u64) -> impl Iterator<Item = Self> {
+        let count = (ROUND_IDS - FIRST_IMPORTED) / PAGE_IDS;
+        (0..count).map(move |it| Self(FIRST_IMPORTED + (deployment + it) % count * PAGE_IDS))
     }
 
     pub fn listing(round: u64) -> Self {
@@ -52,18 +59,17 @@ impl Page {
         Self(Self::listing(round).0.saturating_add(offset))
     }
 
-    /// For events that come after this position, and before the next page of the record.
-    pub fn late_after(position: u64) -> Self {
-        Self(position.max(Self::of(position).0 + FIRST_LATE))
+    /// Just before the stage's own, so a reader finds what turns up by asking again from here.
+    pub fn loss(round: u64, stage: u8) -> Self {
+        Self(Self::stage(round, stage).0 - FIRST_OF_LOSS)
     }
 
     /// How many events fit on it.
-    pub fn room(self) -> usize {
-        let end = match self.source() {
-            Source::Import | Source::Late => PAGE_IDS,
-            Source::Listing { .. } | Source::Stage { .. } => FIRST_LATE,
-        };
-        (end - 1 - self.0 % PAGE_IDS) as usize
+    pub fn room(self) -> u64 {
+        match self.source() {
+            Source::Import => PAGE_IDS - 1,
+            _ => FIRST_OF_LOSS - 1,
+        }
     }
 
     /// The page of the record that an event with this id is on, or would be.
@@ -80,14 +86,15 @@ impl Page {
         let Some(round) = (self.0 / ROUND_IDS).checked_sub(1) else {
             return Source::Import;
         };
-        if self.0 % PAGE_IDS >= FIRST_LATE {
-            return Source::Late;
-        }
-        match (self.0 % ROUND_IDS / PAGE_IDS).checked_sub(1) {
-            Some(stage) => Source::Stage {
+        let place = (self.0 % ROUND_IDS / PAGE_IDS) as u8;
+        if self.0 % PAGE_IDS >= FIRST_OF_LOSS {
+            return Source::Loss {
                 round,
-                stage: stage as u8,
-            },
+                stage: place,
+            };
+        }
+        match place.checked_sub(1) {
+            Some(stage) => Source::Stage { round, stage },
             None => Source::Listing { round },
         }
     }
@@ -103,10 +110,10 @@ pub fn last_page_before(id: u64) -> Option<Page> {
     id.checked_sub(2).map(Page)
 }
 
-/// The position of a reader that has the record's events up to the end of these ids, and may lack late ones.
+/// The position of a reader that has the record's events up to the end of these ids, and none of the next stage.
 pub fn position_after(ids: &Range<u64>) -> u64 {
     match Page(ids.end).source() {
-        Source::Stage { .. } => ids.end - FIRST_LATE,
+        Source::Stage { .. } => ids.end - FIRST_OF_LOSS,
         _ => ids.end,
     }
 }

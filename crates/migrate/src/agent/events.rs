@@ -1,5 +1,6 @@
 //! Awards and events. A folder numbered them itself, in batches. Each now gets the id that its place in the record
-//! gives it, and keeps its key.
+//! gives it, and keeps its key. What a folder told of its own loads has no such place, since other folders and the
+//! exchange may never have known of them. That keeps its old id, in the list of all that the old release has told.
 
 use super::{
     archive::Archive,
@@ -13,7 +14,7 @@ use bulkhead_agent::{
         events::{self, Event, LostRound, News},
         history::{Reading, Summary},
         page::{Page, ids_of_rounds},
-        state::{Market, State},
+        state::{Market, State, deployment_of},
     },
     store::{Shelf, Store},
 };
@@ -24,8 +25,6 @@ use std::{
     ops::Range,
 };
 
-/// No rule has this stage. So its page, after all of a round's own, takes the events that follow from no record.
-const AFTER_THE_ROUND: u8 = u8::MAX - 1;
 const VOIDED: &str = "voided-";
 
 /// One event, as the old folder told it.
@@ -34,7 +33,8 @@ pub(super) struct Told {
     /// `None` if the folder has no archive of its market.
     pub market: Option<String>,
     pub deployment: String,
-    page: Page,
+    /// `None` if it follows from no record.
+    page: Option<Page>,
     /// Whether the webhook has yet to get it.
     is_due: bool,
 }
@@ -80,23 +80,31 @@ fn archive_of<'a>(source: &str, archives: &'a [Archive]) -> Option<&'a Archive> 
         .find(|it| it.deployment == deployment && it.has_cluster(cluster))
 }
 
-/// As today's type, with the round after which it is told if no stage's results give it.
-fn convert(mut event: Value) -> Result<(Event, Option<u64>)> {
+/// As today's type.
+fn convert(mut event: Value) -> Result<Event> {
     let mut data = files::with_text_reference(event["data"].take());
-    let kind = event["type"].as_str().unwrap_or_default().to_owned();
-    let mut round = data["round"].as_u64().filter(|_| kind == "award.voided");
-    if kind == "posting.dropped" {
+    if event["type"] == "posting.dropped" {
         event["type"] = "load.expired".into();
         data["state"] = "expired".into();
         data["span"] = json!({"first_round": data["round"], "last_round": data["round"]});
         data["unread_round"] = data["round"].clone();
     }
-    if let Some(unread) = data["unread_round"].as_u64() {
-        round = Some(unread.saturating_sub(1));
+    if data["unread_round"].is_u64() {
         data = json!(loads::convert(data)?);
     }
     event["data"] = data;
-    Ok((serde_json::from_value(event)?, round))
+    Ok(serde_json::from_value(event)?)
+}
+
+/// `stage` is the one whose results it was told with.
+fn page_of(event: &Event, (round, stage): (u64, u8)) -> Option<Page> {
+    match event.news {
+        News::AwardOffered(_) | News::AwardDropped(_) | News::AwardMade(_) => {
+            Some(Page::stage(round, stage))
+        }
+        News::RoundLost(_) | News::AwardUnknown(_) => Some(Page::loss(round, stage)),
+        _ => None,
+    }
 }
 
 /// In the order in which they were told. `delivered` is the webhook's position, if there is one.
@@ -121,6 +129,9 @@ pub(super) async fn read(
             let data = &item["data"];
             let deployment = data["deployment"].as_str().unwrap_or_default().to_owned();
             let stage = data["round"].as_u64().zip(data["stage"].as_u64());
+            // A drop has its offer's stage, and its batch that of the results which decided it.
+            let told_in = source.rsplit('-').next().and_then(|it| it.parse().ok());
+            let stage = stage.map(|(round, stage)| (round, told_in.unwrap_or(stage as u8)));
             let of_load = data["reference"].as_u64().and_then(|it| loads.get(&it));
             let archive = archive_of(&source, archives)
                 .or_else(|| {
@@ -129,16 +140,12 @@ pub(super) async fn read(
                         .find(|it| of_load.is_some_and(|load| load.is_of(it)))
                 })
                 .or_else(|| archives.iter().find(|it| it.is_named(&deployment, &told)));
-            let (event, round) = convert(item)
+            let event = convert(item)
                 .with_context(|| format!("cannot understand the events of {source}"))?;
-            let place = round.map(|it| (it, AFTER_THE_ROUND));
-            let (round, stage) = place
-                .or(stage.map(|(round, stage)| (round, stage as u8)))
-                .unwrap_or_default();
             told.push(Told {
                 is_due: delivered.is_some_and(|it| it < event.id),
                 market: archive.map(|it| it.market.clone()),
-                page: Page::stage(round, stage),
+                page: stage.and_then(|it| page_of(&event, it)),
                 deployment,
                 event,
             });
@@ -167,7 +174,7 @@ async fn add_unannounced_awards(
                 told.push(Told {
                     market: archive_of(&source, archives).map(|it| it.market.clone()),
                     deployment: award.deployment.clone(),
-                    page: Page::stage(award.round, award.stage),
+                    page: Some(Page::stage(award.round, award.stage)),
                     is_due,
                     event: Event::new(
                         party,
@@ -205,6 +212,25 @@ async fn progress(
     Ok(markets.remove(&archive.market).filter(|_| is_backed))
 }
 
+/// Where among the told events those of each page of a market are, in the order in which any folder tells them.
+fn pages_of(told: &[Told], market: Option<&String>) -> BTreeMap<Page, Vec<usize>> {
+    let mut pages = BTreeMap::<_, Vec<_>>::new();
+    for (place, it) in told.iter().enumerate() {
+        if let Some(page) = it.page.filter(|_| it.market.as_ref() == market) {
+            pages.entry(page).or_default().push(place);
+        }
+    }
+    for places in pages.values_mut() {
+        // Offers come before awards.
+        places.sort_by_key(|it| told[*it].event.award().map(|award| award.auction));
+    }
+    pages
+}
+
+fn renumber(page: Page, places: &[usize], told: &[Told]) -> Result<Vec<Event>> {
+    events::number(page, places.iter().map(|it| told[*it].event.clone()).collect())
+}
+
 /// Keeps a market's pages, and sets its history and its webhook's position. The agent reads again whatever rounds
 /// the old one is not known to have looked through.
 pub(super) async fn import(
@@ -215,25 +241,13 @@ pub(super) async fn import(
     store: &Store,
     market: &mut Market,
 ) -> Result<()> {
-    let mut pages = BTreeMap::<_, Vec<_>>::new();
-    for it in told
-        .iter()
-        .filter(|it| it.market.as_ref() == Some(&market.name))
-    {
-        pages.entry(it.page).or_default().push(it);
-    }
     let mut reading = Reading::default();
-    let mut due = Vec::new();
-    for (page, mut told) in pages {
-        // Any folder tells a stage's offers before its awards.
-        told.sort_by_key(|it| it.event.award().map(|award| award.auction));
-        let events = events::number(page, told.iter().map(|it| it.event.clone()).collect())?;
+    for (page, places) in pages_of(told, Some(&market.name)) {
+        let events = renumber(page, &places, told)?;
         store
             .keep(&market.name, Shelf::Events, page, &events)
             .await?;
         reading.pages.push((page, Summary::of(&events)));
-        let mut ids = told.iter().zip(&events).filter(|(it, _)| it.is_due);
-        due.extend(ids.next().map(|(_, event)| event.id - 1));
     }
     let unread = match progress(old, party, archive).await? {
         Some(Progress {
@@ -264,33 +278,52 @@ pub(super) async fn import(
     };
     market.history.begin_at(0);
     market.history.take_in(reading);
-    market.delivered = due.into_iter().chain([Page::listing(unread).start()]).min();
+    market.delivered = Some(Page::listing(unread).start());
     Ok(())
 }
 
-/// Gives each market's events a page before round 0 too, on which the party's other markets show them.
-pub(super) async fn share(told: &[Told], store: &Store, state: &mut State) -> Result<()> {
-    let mut by_market = BTreeMap::<_, Vec<_>>::new();
-    for it in told {
-        by_market
-            .entry(it.market.clone().unwrap_or_default())
-            .or_default()
-            .push(it);
-    }
-    for (number, (name, told)) in (0..).zip(by_market) {
-        let page = Page::imported(number).context("the folder has served in too many markets")?;
-        let events = events::number(page, told.iter().map(|it| it.event.clone()).collect())?;
-        store.keep(&name, Shelf::Events, page, &events).await?;
-        if let Some(place) = told.iter().position(|it| it.is_due) {
-            for market in state
-                .other_markets
-                .values_mut()
-                .filter(|it| it.name != name)
-            {
-                market.delivered = market.delivered.min(Some(events[place].id - 1));
+/// Gives each market's events a page before round 0 too, on which the party's other markets show them. The webhook is
+/// owed whatever it had not taken, under the ids of the `attended` market.
+pub(super) async fn share(
+    told: &[Told],
+    attended: &str,
+    store: &Store,
+    state: &mut State,
+) -> Result<()> {
+    let mut as_shown = Vec::from_iter(told.iter().map(|it| it.event.clone()));
+    // An award that had no event has no old id.
+    let earlier = Vec::from_iter(as_shown.iter().filter(|it| it.id > 0));
+    store.keep("", Shelf::Events, Page::EARLIER, &earlier).await?;
+
+    let markets = BTreeSet::from_iter(told.iter().map(|it| it.market.as_ref()));
+    let mut markets = Vec::from_iter(markets);
+    // Other folders have the same pages for this cluster's markets, so those choose first.
+    let cluster = attended.split('-').next();
+    markets.sort_by_key(|it| it.and_then(|name| name.split('-').next()) != cluster);
+    for market in markets {
+        let name = market.map_or("", String::as_str);
+        let page = state.import_page(deployment_of(name));
+        let page = page.context("the folder has served in too many markets")?;
+        let own_pages = pages_of(told, market);
+        let places = Vec::from_iter(own_pages.values().flatten().copied());
+        let events = renumber(page, &places, told)?;
+        store.keep(name, Shelf::Events, page, &events).await?;
+        state.imported.insert(deployment_of(name).into(), (page, Summary::of(&events)));
+        let shown_on = if name == attended { own_pages } else { [(page, places)].into() };
+        for (page, places) in shown_on {
+            for (event, place) in renumber(page, &places, told)?.into_iter().zip(places) {
+                as_shown[place] = event;
             }
         }
-        state.imported.insert(name, (page, Summary::of(&events)));
     }
+    let due = as_shown.into_iter().zip(told).filter(|(_, it)| it.is_due);
+    state.owed = due.map(|(event, _)| event).collect();
     Ok(())
+}
+
+/// A version that the owner has left may have more to tell. Only the operators can say, so readers wait for them.
+pub(super) fn await_left_versions(state: &mut State) {
+    let left = state.moves.keys().filter(|it| **it != state.market.name);
+    let pages = left.filter_map(|it| state.import_page(deployment_of(it)));
+    state.market.history.growing = pages.collect();
 }

@@ -96,12 +96,15 @@ pub async fn import(
         );
         state.other_markets.insert(market.name.clone(), market);
     }
-    events::share(&told, &store, &mut state).await?;
     // This is only the market that is shown until the operators have answered.
     let mut attended = archives.iter().filter(|it| it.successor.is_none());
     let configured = attended.clone().find(|it| it.is_named(deployment, &told));
-    if let Some(archive) = configured.or(attended.next_back()).or(archives.last()) {
-        state.enter(archive.market.clone());
+    let shown = configured.or(attended.next_back()).or(archives.last());
+    let market = shown.map_or("", |it| &it.market);
+    events::share(&told, market, &store, &mut state).await?;
+    if shown.is_some() {
+        state.enter(market.into());
+        events::await_left_versions(&mut state);
     }
     store.replace(state).await?;
     Ok(host.mark_journal(&mark).await?)

@@ -1,7 +1,8 @@
 //! Sending the events as Standard Webhooks (standardwebhooks.com), one request at a time.
 //!
 //! A request is sent until the receiver takes it, and that is on disk before the next is sent. So only
-//! the last one's events can come again, and none comes after a later one. No redirect or proxy is followed.
+//! the last one's events can come again, and none comes after a later one, unless the folder has learnt of it only then.
+//! No redirect or proxy is followed.
 
 mod new_loads;
 
@@ -172,17 +173,39 @@ pub async fn deliver(context: &AgentContext) -> Result<Infallible> {
 async fn deliver_events(context: &AgentContext) -> Result<Infallible> {
     loop {
         let (endpoint, delivered) = context.store.until(task_of).await;
+        let has_owed = !context.store.state().owed.is_empty();
         let expected = Mutex::new([delivered; 2]);
         let is_changed = |state: &State| {
             let is_ours = |(it, at)| it == endpoint && expected.lock().contains(&at);
-            (!task_of(state).is_some_and(is_ours)).then_some(())
+            let is_same = task_of(state).is_some_and(is_ours) && has_owed != state.owed.is_empty();
+            (!is_same).then_some(())
         };
         tokio::select! {
             biased;
             () = context.store.until(is_changed) => {}
-            outcome = deliver_to(context, &endpoint, &expected) => outcome?,
+            outcome = deliver_owed(context, &endpoint, delivered), if has_owed => outcome?,
+            outcome = deliver_to(context, &endpoint, &expected), if !has_owed => outcome?,
         }
     }
+}
+
+/// Sends the events that the folder has learnt of behind this position. It comes to the others in their turn.
+async fn deliver_owed(context: &AgentContext, endpoint: &Endpoint, delivered: u64) -> Result<()> {
+    let mut sender = Sender::new(endpoint);
+    let owed = context.store.state().owed.clone();
+    for some in owed.chunks(endpoint.wishes.batch.map_or(1, NonZeroUsize::get)) {
+        let behind = Vec::from_iter(some.iter().filter(|it| it.id <= delivered));
+        if !behind.is_empty() {
+            let message = Message::of(endpoint, &behind, |it| &it.key)?;
+            sender.send_until_taken(context, endpoint, &message).await;
+        }
+        let taken = |state: &State| {
+            let taken = state.owed.starts_with(some).then_some(Change::OwedTaken(some.len()));
+            anyhow::Ok(Vec::from_iter(taken))
+        };
+        context.store.change(taken).await?;
+    }
+    Ok(())
 }
 
 /// `expected` has the positions that the state has, or is about to have, by this delivery's own doing. It ends if

@@ -6,13 +6,13 @@ use super::{
 };
 use crate::{
     Expect,
-    agent::Agent,
+    agent::{Agent, next_delivery},
     example, files_in,
     loads::{await_saved, await_states},
     processes::until,
 };
 use serde_json::{Value as Json, json};
-use std::{fs, ops::Range, path::PathBuf};
+use std::{fs, net::TcpListener, ops::Range, path::PathBuf};
 
 impl Exchange {
     fn records(&self, operator: u8, round: u64) -> [PathBuf; 2] {
@@ -111,6 +111,9 @@ fn a_folder_that_was_off_tells_of_the_loss_of_later_wins_and_of_what_turns_up() 
     let running = agent.start();
     let lost = json!([{"deployment": "budget", "round": 1, "stage": 0}]);
     assert_eq!(agent.ask("GET /v1/status", "").1["lost_rounds"], lost);
+    let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
+    let webhook = json!({"url": format!("http://{}/", receiver.local_addr().unwrap())});
+    assert_eq!(agent.ask("PUT /v1/webhook", &webhook.to_string()).0, 200);
     drop(running);
 
     for (backup, record) in &backups {
@@ -120,13 +123,18 @@ fn a_folder_that_was_off_tells_of_the_loss_of_later_wins_and_of_what_turns_up() 
     for record in ALL.flat_map(|it| exchange.records(it, 1)) {
         until(|| record.exists());
     }
-    let _running = agent.start();
+    let running = agent.start();
     agent.until("/v1/status", |it| it["lost_rounds"] == json!([]));
-    assert_eq!(
-        told(&agent.until("/v1/events", |_| true))[2..],
-        ["award.made 1"]
-    );
+    let since = agent.until(&format!("/v1/events?after={}", events[0]["id"]), |_| true);
+    assert_eq!(told(&since), ["award.made 1", "award.made 3"]);
+    assert_eq!(next_delivery(&receiver), since[0]);
     agent.until("/v1/rounds/1/results", |it| it[0]["lost"] == false);
+
+    // Promises P79 and P221: a folder that has never missed the round gives the same ids.
+    drop(running);
+    agent.lose_folder();
+    let _running = agent.start();
+    agent.until("/v1/events", |it| *it == since);
 }
 
 #[test]

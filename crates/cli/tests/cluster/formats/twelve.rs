@@ -2,7 +2,7 @@
 
 use crate::{
     Expect, Turn,
-    agent::Agent,
+    agent::{Agent, next_delivery},
     disaster::forget_witnesses,
     files_in,
     processes::until,
@@ -13,9 +13,9 @@ use std::{
     cell::OnceCell,
     collections::BTreeMap,
     fs,
-    io::{BufRead, BufReader, Write},
     net::TcpListener,
     ops::Range,
+    path::PathBuf,
     process::Command,
 };
 use tempfile::TempDir;
@@ -167,6 +167,15 @@ pub fn assert_answers_as_before(site: &Site, name: &str, but: &[&str]) {
             r#""csv_template":"round,auction,"#,
         );
         let mut old: Json = text.parse().unwrap();
+        if path == "/v1/events" {
+            let ids = |it: &Json| Vec::from_iter(it.as_array().unwrap().iter().map(|it| it["id"].clone()));
+            let mut whole = old.clone();
+            as_today(&mut whole);
+            let earlier = agent.until("/v1/events?earlier=true", |_| true);
+            assert!(covers(&earlier, &whole) && ids(&earlier) == ids(&old), "{earlier}");
+            // What a folder has told of its own loads is in no other, and so not in the party's feed.
+            old.as_array_mut().unwrap().retain(|it| !it["type"].as_str().unwrap().starts_with("load."));
+        }
         as_today(&mut old);
         // The list now has the postings that were awarded too.
         if let Some(loads) = old.get_mut("loads").and_then(Json::as_array_mut) {
@@ -188,23 +197,41 @@ pub fn assert_answers_as_before(site: &Site, name: &str, but: &[&str]) {
     }
 }
 
+/// It has the party's key and settings, and nothing else.
+pub fn new_folder_of(agent: &Agent, home: PathBuf) -> Agent {
+    fs::create_dir(&home).unwrap();
+    for name in ["identity.key", "bidder.toml"] {
+        fs::copy(agent.home.join(name), home.join(name)).unwrap();
+    }
+    Agent::at(home)
+}
+
+pub fn assert_tells_the_same(agent: &Agent, other: &Agent) {
+    let ids_and_keys = |events: &Json| {
+        let events = events.as_array().unwrap().iter();
+        Json::from_iter(events.map(|it| json!([it["id"], it["key"]])))
+    };
+    let told = |agent: &Agent| ids_and_keys(&agent.until("/v1/events", |it| it[0].is_object()));
+    // Either may be the first to read the latest round.
+    other.until("/v1/events", |it| ids_and_keys(it) == told(agent));
+}
+
 fn assert_the_webhook_goes_on(site: &Site, shipper: &Agent, receiver: &TcpListener) {
     let old: Json = old_answers(site, "webhook")[0][2].parse().unwrap();
     let (_, new) = shipper.ask("GET /v1/webhook", "");
     for field in ["url", "secret"] {
         assert_eq!(new[field], old[field]);
     }
-    let (mut call, _) = receiver.accept().unwrap();
-    let mut request = BufReader::new(&call);
-    (&mut request)
-        .lines()
-        .find(|it| it.as_ref().unwrap().is_empty());
-    let mut events = serde_json::Deserializer::from_reader(request).into_iter::<Json>();
     let mut stored = old_answers(site, "stored").into_iter();
     let [.., told] = stored.find(|it| it[..2] == ["shipper", "events"]).unwrap();
-    let next = &told.parse::<Json>().unwrap()[old["delivered"].as_u64().unwrap() as usize];
-    assert_eq!(events.next().unwrap().unwrap()["key"], next["key"]);
-    call.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").unwrap();
+    let told: Vec<Json> = serde_json::from_str(&told).unwrap();
+    let mut last = Json::Null;
+    for next in &told[old["delivered"].as_u64().unwrap() as usize..] {
+        // The first is tried again and again while the operators migrate.
+        let mut keys = std::iter::repeat_with(|| next_delivery(receiver)["key"].take());
+        last = keys.find(|it| *it != last).unwrap();
+        assert_eq!(last, next["key"]);
+    }
 }
 
 #[test]
@@ -291,13 +318,7 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
         assert_eq!(status, 409, "{answer}");
     }
     // Finding 2601. A folder that has seen none of it tenders none of them either.
-    let new = Agent::at(site.path("new"));
-    fs::create_dir(&new.home).unwrap();
-    for file in fs::read_dir(&shipper.home).unwrap().map(Result::unwrap) {
-        if file.file_type().unwrap().is_file() {
-            fs::copy(file.path(), new.home.join(file.file_name())).unwrap();
-        }
-    }
+    let new = new_folder_of(shipper, site.path("new"));
     let _new = new.start();
     for (reference, reason) in [
         (202, "cancelled"),
@@ -313,6 +334,8 @@ fn all_that_users_could_list_is_as_it_was_and_the_open_round_ends_as_it_did() {
             "{answer}"
         );
     }
+    // Finding 2602.
+    assert_tells_the_same(shipper, &new);
     let results = [0, 4, 10].map(|it| {
         site.run(&format!("bidder buyer --round {it} results"))
             .succeeds()

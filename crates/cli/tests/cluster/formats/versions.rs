@@ -1,14 +1,9 @@
 //! Finding 2340. Folders that had accepted a rule's successor in format 12 miss nothing of the version that they have left.
 
-use super::twelve::{assert_answers_as_before, migrate, old_answers, unpack};
-use crate::{Expect, Turn, agent::Agent, refounding::Site};
+use super::twelve::{assert_answers_as_before, assert_tells_the_same, migrate, new_folder_of, old_answers, unpack};
+use crate::{Expect, Turn, agent::{Agent, next_delivery}, refounding::Site};
 use serde_json::{Value as Json, json};
-use std::{
-    collections::BTreeSet,
-    fs,
-    io::{BufRead, BufReader, Write},
-    net::TcpListener,
-};
+use std::{collections::BTreeSet, fs};
 
 /// The carrier's webhook. The nodes' addresses are stored too, so whoever has this port may run a copy.
 const RECEIVER: &str = "127.12.12.15:23799";
@@ -48,19 +43,6 @@ fn awards_in(list: &Json) -> Vec<String> {
         .collect()
 }
 
-fn next_delivery(receiver: &TcpListener) -> Json {
-    let (mut call, _) = receiver.accept().unwrap();
-    let mut request = BufReader::new(&call);
-    (&mut request)
-        .lines()
-        .find(|it| it.as_ref().unwrap().is_empty());
-    let event = serde_json::Deserializer::from_reader(request)
-        .into_iter()
-        .next();
-    call.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").unwrap();
-    event.unwrap().unwrap()
-}
-
 fn close(site: &Site, rule: &str, round: u64) {
     site.run(&format!("admin close {rule} --round {round}"))
         .succeeds();
@@ -98,14 +80,15 @@ fn wins_and_awards_under_the_earlier_version_are_told_once_and_none_is_tendered_
     shipper.until("/v1/loads/102", |it| it["state"] == "cancelled");
     assert_eq!(shipper.ask("POST /v1/loads/resume", "[501]").1["saved"], 1);
 
-    // A reader is then in a later round of the new version than the old one's first.
+    // The new version's events wait behind the old one's round 3, in which the shipper has postings.
     close(&site, "lane-2", 0);
     close(&site, "lane-2", 1);
-    let feed = shipper.until("/v1/events", |it| it.to_string().contains("load.expired"));
+    shipper.until("/v1/loads/201", |it| it["state"] == "expired");
+    let feed = shipper.until("/v1/events", |_| true);
     let position = &feed.as_array().unwrap().last().unwrap()["id"];
     close(&site, "lane", 3);
     shipper.until(&format!("/v1/events?after={position}"), |it| {
-        awards_in(it).len() == 1
+        awards_in(it).len() == 1 && it.to_string().contains("load.expired")
     });
     shipper.until("/v1/loads/301", |it| it["state"] == "awarded");
     assert_refused(shipper, 301, "has been awarded");
@@ -130,6 +113,13 @@ fn wins_and_awards_under_the_earlier_version_are_told_once_and_none_is_tendered_
         }
     };
     assert_all_as_before();
+    // Promises P79 and P221. These know nothing of the version that the party has left.
+    for (agent, name) in [(shipper, "new-shipper"), (carrier, "new-carrier")] {
+        let new = new_folder_of(agent, site.path(name));
+        site.run(&format!("bidder {name} init --cluster cluster.toml --deployment lane-2")).succeeds();
+        let _new = new.start();
+        assert_tells_the_same(agent, &new);
+    }
     drop(running);
     site.run("admin retire lane").succeeds();
     (4..7).for_each(|round| close(&site, "lane", round));
