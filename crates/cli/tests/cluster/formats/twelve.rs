@@ -197,11 +197,13 @@ pub fn assert_answers_as_before(site: &Site, name: &str, but: &[&str]) {
     }
 }
 
-/// It has the party's key and settings, and nothing else.
+/// It has the party's keys and settings, and no journal.
 pub fn new_folder_of(agent: &Agent, home: PathBuf) -> Agent {
     fs::create_dir(&home).unwrap();
-    for name in ["identity.key", "bidder.toml"] {
-        fs::copy(agent.home.join(name), home.join(name)).unwrap();
+    for file in fs::read_dir(&agent.home).unwrap().map(Result::unwrap) {
+        if file.file_type().unwrap().is_file() {
+            fs::copy(file.path(), home.join(file.file_name())).unwrap();
+        }
     }
     Agent::at(home)
 }
