@@ -20,6 +20,7 @@ use bulkhead_primitives::{
     AuctionId, Digest, OperatorId, Outcome, Party, PublicKey, Shard, Window,
 };
 use bulkhead_protocol::{
+    bars::AuctionBars,
     input_schema::InputSchema,
     ledger::{Deployment, Ledger},
     load::CarriedTerms,
@@ -27,7 +28,7 @@ use bulkhead_protocol::{
     resting::{LoadRecord, RESTING_VERSION},
     results::AuctionResult,
     series,
-    sheet::{Sheet, SheetId},
+    sheet::{Bid, Sheet, SheetId},
     shuffle::{Participation, ParticipationBuilder},
     standing::{BidEntry, Stands, resolve_in},
 };
@@ -52,6 +53,12 @@ pub struct Findings {
     pub windows: u64,
     pub sheets: u64,
     pub bids: u64,
+    /// Those of them that counted for nothing, since their party was not invited or was suspended.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub barred_bids: u64,
+    /// Whom the registrar had suspended in some window.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub suspended: BTreeSet<String>,
     pub results: u64,
     #[serde(rename = "named")]
     pub blamed: Vec<String>,
@@ -61,6 +68,10 @@ pub struct Findings {
     /// The shards whose voucher is not in the log. Those of the last window are left out, since a
     /// voucher is made after its window is published.
     pub unvouched: Vec<Unvouched>,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// A shard's results for which the log has no voucher.
@@ -197,6 +208,7 @@ impl Auditor {
                 .thinly_held
                 .extend(thinly_held(shard, ledger, engine));
         }
+        self.counted.count_barred(window, deployment, engine);
         self.loads
             .check_window(window, replay, deployment, engine)?;
         crate::state::check(window, engine, &mut self.state_keys)
@@ -272,15 +284,12 @@ impl LoadsSoFar {
 
         let carried = deployment.carried_terms(window);
         let carried = carried.context("the loads of the round are not in the log")?;
-        let mut lines = lines_by_auction(records, deployment, &carried);
+        let lines = lines_by_auction(records, deployment, &carried);
         let mut bids_by_party = BTreeMap::new();
         for line in lines.values().flatten().filter(|line| !line.withdrawn) {
             *bids_by_party.entry(line.party).or_default() += 1;
         }
         let overdrawn = deployment.overdrawn(window.round, &bids_by_party);
-        if let Some(listed) = deployment.loads_of(window.round) {
-            lines.retain(|auction, _| !listed.void_runs().contains(auction));
-        }
         let runs = Runs {
             window: records,
             previous: self.recorded.as_deref(),
@@ -326,6 +335,25 @@ impl LoadsSoFar {
 }
 
 impl Findings {
+    /// The sheets have been inspected, so each bid is for an input of the rule.
+    fn count_barred(&mut self, records: &[Record], deployment: &Deployment, engine: &Engine) {
+        let window = records[0].shard().window;
+        let bars = deployment.bars(window);
+        let inputs = &deployment.program_of(window.round).form.inputs;
+        for Sheet { header, .. } in records.iter().flat_map(|it| &it.sheets) {
+            let is_barred = |bid: &&Bid| {
+                let input = &inputs[usize::from(bid.input)];
+                !bid.withdrawn && !bars.of(bid.auction).admits(header.party, input)
+            };
+            self.barred_bids += header.bids.iter().filter(is_barred).count() as u64;
+        }
+        let names = bars
+            .suspended
+            .iter()
+            .map(|it| engine.interface().party_name(*it));
+        self.suspended.extend(names);
+    }
+
     fn count(&mut self, shard: &Record, engine: &Engine) {
         self.sheets += shard.sheets.len() as u64;
         self.bids += shard
@@ -431,6 +459,9 @@ fn check_shuffle<'a>(
     deployment: &Deployment,
     engine: &Engine,
 ) -> Result<Vec<Participation>> {
+    let bars = deployment.bars(window[0].shard().window);
+    let listed = deployment.loads_of(window[0].shard().window.round);
+    let void = listed.map_or(0..0, |it| it.void_runs());
     let mut bidders = Vec::new();
     for record in window {
         let shard = record.shard();
@@ -438,8 +469,12 @@ fn check_shuffle<'a>(
         for result in &record.results {
             let auction = result.auction;
             let mut lines = lines.remove(&auction).unwrap_or_default();
-            for line in &lines {
+            let bars = bars.of(auction);
+            for line in lines.iter().filter(|line| bars.shows_to(line.party)) {
                 participation.add(line.party, [auction]);
+            }
+            if void.contains(&auction) {
+                lines.clear();
             }
             // A poster's guilt can depend on terms from before the audit.
             if terms.is_none() && result.load.is_some() {
@@ -457,8 +492,16 @@ fn check_shuffle<'a>(
             }
             lines.sort_unstable();
             let schema = &deployment.program_of(shard.window.round).form;
-            check_guilt(shard.window, result, &lines, overdrawn, schema, engine)
-                .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
+            check_guilt(
+                shard.window,
+                result,
+                &lines,
+                overdrawn,
+                bars,
+                schema,
+                engine,
+            )
+            .with_context(|| format!("auction {auction} of shard {shard} is unsound"))?;
         }
         bidders.push(participation.finish());
     }
@@ -507,12 +550,13 @@ fn check_guilt(
     result: &AuctionResult,
     lines: &[BidEntry<&[u8]>],
     overdrawn: &BTreeSet<Party>,
+    bars: AuctionBars,
     schema: &InputSchema,
     engine: &Engine,
 ) -> Result<()> {
     let mut standing = BTreeMap::new();
     let mut guilty = BTreeSet::new();
-    let equivocators = resolve_in(schema, lines, overdrawn, |stands| match stands {
+    let equivocators = resolve_in(schema, lines, overdrawn, bars, |stands| match stands {
         Stands::Sent(line) => {
             standing.insert(
                 (usize::from(line.input), line.party, line.slot),

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod added_shard;
+mod bars;
 mod batches;
 mod cheaters;
 mod circuits;
@@ -38,6 +39,7 @@ mod secrecy;
 mod series;
 mod shuffle;
 mod simulation;
+mod slow_worker;
 mod spares;
 mod squeezed_round;
 mod state;

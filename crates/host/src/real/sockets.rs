@@ -14,6 +14,7 @@
 
 use super::{
     delivery::{self, Delivery},
+    keep_alive,
     poller::{Poller, Watch},
     websocket::Framing,
 };
@@ -27,7 +28,10 @@ use std::{
     net::{Shutdown, TcpStream},
     os::fd::AsRawFd,
     pin::Pin,
-    sync::{Arc, OnceLock, Weak},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
@@ -197,6 +201,7 @@ impl Sockets {
             owner: Mutex::new((class, None)),
             stream: RwLock::new(stream),
             framing: OnceLock::new(),
+            has_quic_beside: AtomicBool::new(false),
             reader: AtomicWaker::new(),
             writer: AtomicWaker::new(),
         });
@@ -253,6 +258,8 @@ pub struct Socket {
     stream: RwLock<Option<Stream>>,
     /// Only if the caller speaks WebSocket.
     framing: OnceLock<Box<Mutex<Framing>>>,
+    /// Whether its link has a QUIC connection too. Each read and write asks, and has this at hand.
+    has_quic_beside: AtomicBool,
     reader: AtomicWaker,
     writer: AtomicWaker,
 }
@@ -370,6 +377,14 @@ impl Socket {
         self.writer.wake();
     }
 
+    pub fn note_quic_beside(&self) {
+        self.has_quic_beside.store(true, SeqCst);
+    }
+
+    pub fn has_quic_beside(&self) -> bool {
+        self.has_quic_beside.load(SeqCst)
+    }
+
     /// From now on, what is read and written is the payload of WebSocket's frames.
     pub fn speak_websocket(&self) {
         let framing = Framing::new(Instant::now());
@@ -453,6 +468,23 @@ impl Socket {
     /// See [`Sender::is_acknowledged`](crate::Sender::is_acknowledged).
     pub fn is_acknowledged(&self) -> bool {
         (self.stream.read().as_ref()).is_some_and(|it| delivery::is_acknowledged(it.fd.get_ref()))
+    }
+
+    /// See [`Sender::send_keep_alive`](crate::Sender::send_keep_alive).
+    pub fn send_keep_alive(self: Arc<Self>) -> bool {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else {
+            return false;
+        };
+        if !(self.stream.read().as_ref()).is_some_and(|it| keep_alive::hurry(it.fd.get_ref())) {
+            return false;
+        }
+        runtime.spawn(async move {
+            tokio::time::sleep(keep_alive::HURRY_TIME).await;
+            if let Some(stream) = &*self.stream.read() {
+                keep_alive::set_usual(stream.fd.get_ref().into()).ok();
+            }
+        });
+        true
     }
 
     /// No data has come for at least so long.

@@ -71,6 +71,8 @@ pub struct Computed {
     pub cleared: ShardResult,
     pub bids: u64,
     pub cost: Cost,
+    /// See [`Pace::busy`](bulkhead_protocol::circuits::Pace::busy).
+    pub busy: Duration,
     /// Where the next window can go on in the stock.
     pub continuation: Option<Continuation>,
 }
@@ -452,6 +454,7 @@ async fn evaluate(
         .ok_or(CannotCompute::ListingForgotten)?;
     let pads = Arc::new(output_keys.pads(live.window, &view));
     let overdrawn = table.overdrawn().clone();
+    table.bar(view.deployment(server.deployment).bars(live.window));
     // A view holds the seeds of every epoch, which must go when they are erased.
     drop(view);
 
@@ -558,6 +561,7 @@ async fn evaluate(
         mut loads,
         bids,
         cost,
+        busy,
         positions,
     } = whole;
     loads.end_runs(&listed, run_ends);
@@ -597,6 +601,7 @@ async fn evaluate(
         cleared,
         bids,
         cost,
+        busy,
         continuation,
     })
 }
