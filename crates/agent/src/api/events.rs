@@ -121,7 +121,11 @@ fn check_url(url: &str) -> Result<(), &'static str> {
 ))]
 async fn list_events(
     State(context): Shared,
-    Query(Page { after, wait_ms, earlier }): Query<Page>,
+    Query(Page {
+        after,
+        wait_ms,
+        earlier,
+    }): Query<Page>,
 ) -> Result<Json<Vec<Event>>, Problem> {
     if earlier {
         return Ok(Json(context.earlier_events(after, PAGE_EVENTS).await));

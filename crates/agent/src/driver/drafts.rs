@@ -159,7 +159,9 @@ impl Bidder {
         let draft = |state: &State| {
             let unsettled = state.market.loads.unsettled.keys();
             let due = Vec::from_iter(unsettled.filter(|it| references.contains(it)).cloned());
-            Ok(Vec::from_iter((!due.is_empty()).then_some(Change::Settled(due))))
+            Ok(Vec::from_iter(
+                (!due.is_empty()).then_some(Change::Settled(due)),
+            ))
         };
         self.store.change(draft).await
     }

@@ -328,7 +328,9 @@ impl AgentContext {
         match page.source() {
             Source::Import => Ok(()),
             Source::Listing { round } => bidder.read_ends(round).await.map(drop),
-            Source::Stage { round, stage } | Source::Loss { round, stage } => bidder.reread(round, stage).await,
+            Source::Stage { round, stage } | Source::Loss { round, stage } => {
+                bidder.reread(round, stage).await
+            }
         }
     }
 }

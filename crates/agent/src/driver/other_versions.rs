@@ -130,7 +130,11 @@ impl Bidder {
 
     /// That which leaves nothing to copy.
     fn enough_copied(&self) -> Copied {
-        if self.may_post() { Copied::All } else { Copied::Events }
+        if self.may_post() {
+            Copied::All
+        } else {
+            Copied::Events
+        }
     }
 
     /// Until this is called, there seem to be none.
@@ -194,7 +198,10 @@ impl Bidder {
 
     /// Whether the folder shows all awards that the other versions had made when the agent joined them.
     pub(super) fn has_copied_other_versions(&self) -> bool {
-        self.other_versions.borrow().values().all(|it| it.is_caught_up)
+        self.other_versions
+            .borrow()
+            .values()
+            .all(|it| it.is_caught_up)
     }
 
     /// Returns once nothing is left to copy.
@@ -216,18 +223,26 @@ impl Bidder {
                 if self.copy_events(name, page, reader).await? {
                     copied = revision;
                     self.other_versions.send_modify(|all| {
-                        all.entry(name.into()).and_modify(|it| it.is_caught_up = true);
+                        all.entry(name.into())
+                            .and_modify(|it| it.is_caught_up = true);
                     });
                 }
             }
             let is_over = |last| awaited.round > last && (listed > last || !other.may_post());
             if copied == revision && other.last_round().is_some_and(is_over) {
-                return self.store.make(Change::Copied(name.into(), Copied::All)).await;
+                return self
+                    .store
+                    .make(Change::Copied(name.into(), Copied::All))
+                    .await;
             }
             if self.copied(name) >= Some(self.enough_copied()) {
                 return Ok(());
             }
-            let pause = if copied.is_some() { timing::HEARTBEAT } else { timing::BACKOFF_MIN };
+            let pause = if copied.is_some() {
+                timing::HEARTBEAT
+            } else {
+                timing::BACKOFF_MIN
+            };
             self.host.sleep(pause).await;
         }
     }
@@ -250,7 +265,13 @@ impl Bidder {
         theirs.retain(|it| it.id < Page::loss(end, 0).start());
         let all = events::number(page, theirs.clone())?;
 
-        let last_told = self.store.state().market.history.summary(page).last(Feed::Events);
+        let last_told = self
+            .store
+            .state()
+            .market
+            .history
+            .summary(page)
+            .last(Feed::Events);
         let mut told: Vec<Event> = self.kept(Shelf::Events, page).await.unwrap_or_default();
         told.retain(|it| it.id <= last_told);
         let mut changes = Vec::new();
@@ -262,7 +283,8 @@ impl Bidder {
             let delivered = other.store.state().market.delivered;
             let told = BTreeSet::from_iter(told.iter().map(Event::identity));
             let new = all.into_iter().zip(theirs);
-            let new = new.filter(|(_, it)| Some(it.id) > delivered && !told.contains(&it.identity()));
+            let new =
+                new.filter(|(_, it)| Some(it.id) > delivered && !told.contains(&it.identity()));
             changes.push(Change::Read(Reading {
                 late: new.map(|(event, _)| event).collect(),
                 ..Reading::default()
@@ -277,7 +299,10 @@ impl Bidder {
         };
         let draft = |state: &State| {
             if let Some(copied) = copied {
-                changes.extend([Change::Copied(name.into(), copied), without_growing(state, page)]);
+                changes.extend([
+                    Change::Copied(name.into(), copied),
+                    without_growing(state, page),
+                ]);
             }
             anyhow::Ok(changes)
         };
@@ -291,7 +316,9 @@ impl Bidder {
         }
         for round in rounds {
             let sheets = self.client.sheets(round).await?;
-            if sheets.iter().any(|it| !it.sheet.sheet.header.bids.is_empty())
+            if sheets
+                .iter()
+                .any(|it| !it.sheet.sheet.header.bids.is_empty())
                 || (round > 0 && !self.postings_for(round).await?.references().is_empty())
             {
                 return Ok(true);
@@ -306,7 +333,9 @@ impl Reader {
     async fn all_events(&self) -> Option<Vec<Event>> {
         let first = Page::listing(0).start();
         let events = self.context.events(first, usize::MAX, Duration::ZERO).await;
-        let warn = |error: &_| tracing::warn!("another version's events cannot be read for now: {error:#}");
+        let warn = |error: &_| {
+            tracing::warn!("another version's events cannot be read for now: {error:#}")
+        };
         let events = events.inspect_err(warn).ok()?;
         let last = events.last().map_or(first, |it| it.id);
         self.context.is_last_position(last).then_some(events)

@@ -223,7 +223,11 @@ impl History {
         let known = self.with_all_awards.get(&first.start());
         let mut pages = self.pages.range(first..);
         let awarded = pages.find(|(_, summary)| summary.last_award > 0);
-        let lost = self.lost.iter().map(|it| it.round).filter(|it| *it >= round);
+        let lost = self
+            .lost
+            .iter()
+            .map(|it| it.round)
+            .filter(|it| *it >= round);
         let awarded = awarded.map(|(page, _)| round_at(page.start()));
         let unknown = known.map_or(round, |ids| round_at(ids.end));
         lost.chain(awarded).fold(unknown, u64::min)

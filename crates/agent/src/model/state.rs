@@ -268,7 +268,9 @@ impl State {
         if let Some((page, _)) = self.imported.get(deployment) {
             return Some(*page);
         }
-        let number = deployment.rsplit_once("-d").and_then(|it| it.1.parse().ok());
+        let number = deployment
+            .rsplit_once("-d")
+            .and_then(|it| it.1.parse().ok());
         let mut pages = Page::imported(number.unwrap_or(0));
         pages.find(|page| self.imported.values().all(|it| it.0 != *page))
     }
@@ -294,14 +296,25 @@ mod tests {
         let end = |state: &mut State, reference: u64, end| {
             let load = Load {
                 state: end,
-                ..Load::new(reference.into(), "lane".into(), Value::Null, Span::default())
+                ..Load::new(
+                    reference.into(),
+                    "lane".into(),
+                    Value::Null,
+                    Span::default(),
+                )
             };
             for change in state.market.end_elsewhere(&[load]) {
                 state.apply(change);
             }
         };
         let listed = |state: &State| {
-            Vec::from_iter(state.market.loads.all(&UnlistedRows::new()).map(|it| it.state))
+            Vec::from_iter(
+                state
+                    .market
+                    .loads
+                    .all(&UnlistedRows::new())
+                    .map(|it| it.state),
+            )
         };
         let mut state = State::default();
         end(&mut state, 1, LoadState::Cancelled);

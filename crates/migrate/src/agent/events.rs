@@ -228,7 +228,10 @@ fn pages_of(told: &[Told], market: Option<&String>) -> BTreeMap<Page, Vec<usize>
 }
 
 fn renumber(page: Page, places: &[usize], told: &[Told]) -> Result<Vec<Event>> {
-    events::number(page, places.iter().map(|it| told[*it].event.clone()).collect())
+    events::number(
+        page,
+        places.iter().map(|it| told[*it].event.clone()).collect(),
+    )
 }
 
 /// Keeps a market's pages, and sets its history and its webhook's position. The agent reads again whatever rounds
@@ -293,7 +296,9 @@ pub(super) async fn share(
     let mut as_shown = Vec::from_iter(told.iter().map(|it| it.event.clone()));
     // An award that had no event has no old id.
     let earlier = Vec::from_iter(as_shown.iter().filter(|it| it.id > 0));
-    store.keep("", Shelf::Events, Page::EARLIER, &earlier).await?;
+    store
+        .keep("", Shelf::Events, Page::EARLIER, &earlier)
+        .await?;
 
     let markets = BTreeSet::from_iter(told.iter().map(|it| it.market.as_ref()));
     let mut markets = Vec::from_iter(markets);
@@ -308,8 +313,14 @@ pub(super) async fn share(
         let places = Vec::from_iter(own_pages.values().flatten().copied());
         let events = renumber(page, &places, told)?;
         store.keep(name, Shelf::Events, page, &events).await?;
-        state.imported.insert(deployment_of(name).into(), (page, Summary::of(&events)));
-        let shown_on = if name == attended { own_pages } else { [(page, places)].into() };
+        state
+            .imported
+            .insert(deployment_of(name).into(), (page, Summary::of(&events)));
+        let shown_on = if name == attended {
+            own_pages
+        } else {
+            [(page, places)].into()
+        };
         for (page, places) in shown_on {
             for (event, place) in renumber(page, &places, told)?.into_iter().zip(places) {
                 as_shown[place] = event;

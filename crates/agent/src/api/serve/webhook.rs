@@ -200,7 +200,10 @@ async fn deliver_owed(context: &AgentContext, endpoint: &Endpoint, delivered: u6
             sender.send_until_taken(context, endpoint, &message).await;
         }
         let taken = |state: &State| {
-            let taken = state.owed.starts_with(some).then_some(Change::OwedTaken(some.len()));
+            let taken = state
+                .owed
+                .starts_with(some)
+                .then_some(Change::OwedTaken(some.len()));
             anyhow::Ok(Vec::from_iter(taken))
         };
         context.store.change(taken).await?;

@@ -10,12 +10,7 @@ use crate::{
 };
 use serde_json::{Value as Json, json};
 use std::{
-    cell::OnceCell,
-    collections::BTreeMap,
-    fs,
-    net::TcpListener,
-    ops::Range,
-    path::PathBuf,
+    cell::OnceCell, collections::BTreeMap, fs, net::TcpListener, ops::Range, path::PathBuf,
     process::Command,
 };
 use tempfile::TempDir;
@@ -168,13 +163,20 @@ pub fn assert_answers_as_before(site: &Site, name: &str, but: &[&str]) {
         );
         let mut old: Json = text.parse().unwrap();
         if path == "/v1/events" {
-            let ids = |it: &Json| Vec::from_iter(it.as_array().unwrap().iter().map(|it| it["id"].clone()));
+            let ids = |it: &Json| {
+                Vec::from_iter(it.as_array().unwrap().iter().map(|it| it["id"].clone()))
+            };
             let mut whole = old.clone();
             as_today(&mut whole);
             let earlier = agent.until("/v1/events?earlier=true", |_| true);
-            assert!(covers(&earlier, &whole) && ids(&earlier) == ids(&old), "{earlier}");
+            assert!(
+                covers(&earlier, &whole) && ids(&earlier) == ids(&old),
+                "{earlier}"
+            );
             // What a folder has told of its own loads is in no other, and so not in the party's feed.
-            old.as_array_mut().unwrap().retain(|it| !it["type"].as_str().unwrap().starts_with("load."));
+            old.as_array_mut()
+                .unwrap()
+                .retain(|it| !it["type"].as_str().unwrap().starts_with("load."));
         }
         as_today(&mut old);
         // The list now has the postings that were awarded too.

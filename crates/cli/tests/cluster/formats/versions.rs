@@ -1,7 +1,13 @@
 //! Finding 2340. Folders that had accepted a rule's successor in format 12 miss nothing of the version that they have left.
 
-use super::twelve::{assert_answers_as_before, assert_tells_the_same, migrate, new_folder_of, old_answers, unpack};
-use crate::{Expect, Turn, agent::{Agent, next_delivery}, refounding::Site};
+use super::twelve::{
+    assert_answers_as_before, assert_tells_the_same, migrate, new_folder_of, old_answers, unpack,
+};
+use crate::{
+    Expect, Turn,
+    agent::{Agent, next_delivery},
+    refounding::Site,
+};
 use serde_json::{Value as Json, json};
 use std::{collections::BTreeSet, fs};
 
@@ -116,7 +122,10 @@ fn wins_and_awards_under_the_earlier_version_are_told_once_and_none_is_tendered_
     // Promises P79 and P221. These know nothing of the version that the party has left.
     for (agent, name) in [(shipper, "new-shipper"), (carrier, "new-carrier")] {
         let new = new_folder_of(agent, site.path(name));
-        site.run(&format!("bidder {name} init --cluster cluster.toml --deployment lane-2")).succeeds();
+        site.run(&format!(
+            "bidder {name} init --cluster cluster.toml --deployment lane-2"
+        ))
+        .succeeds();
         let _new = new.start();
         assert_tells_the_same(agent, &new);
     }
