@@ -24,6 +24,7 @@ fn ledger_with(registrar: &SecretKey) -> Ledger {
     program.max_auction_bids = None;
     let schedule = ledger.deployments()[0].schedule();
     let mandate = Mandate {
+        suspensions_max: 0,
         key: registrar.public().clone(),
         first_number: 0,
         budget: vec![RoleBudget {
@@ -37,6 +38,7 @@ fn ledger_with(registrar: &SecretKey) -> Ledger {
         serial: 0,
         mandate: Some(mandate),
         revoke_from: None,
+        lifts_suspensions: false,
     };
     for change in [
         Change::Deploy { program, schedule },
@@ -97,6 +99,7 @@ fn main() {
             let mut batch = vec![model.clone(); APPLICATIONS_IN_A_BATCH];
             for declaration in &mut batch {
                 declaration.record.recovery_key = rand::random();
+                declaration.record.profile.carrier_number = format!("MC-{}", rand::random::<u64>());
                 declaration.record.devices[0].key = rand::random();
                 declaration.record.keys[0].key = SecretKey::generate(random).public().to_bytes();
             }
