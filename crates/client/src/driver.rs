@@ -382,7 +382,10 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Input(input) => self.bidding.take(input, &mut self.context),
+            Command::Input(input) => {
+                self.overhear(&input);
+                self.bidding.take(input, &mut self.context);
+            }
             Command::Call(id, call, caller) => {
                 self.callers.insert(id, caller);
                 self.bidding.take(Input::Call(id, call), &mut self.context);
@@ -391,6 +394,19 @@ impl Driver {
                 self.do_effects();
                 action(self);
             }
+        }
+    }
+
+    /// Receipts go to all of a party's links, and so tell a device that dozes of another's sheets.
+    fn overhear(&self, input: &Input) {
+        let subscription = &self.ports.subscription;
+        match input {
+            Input::Reply(operator, Reply::Receipt(receipt)) => {
+                subscription.hear_receipt(*operator, receipt.promise.statement.shard.window.round);
+            }
+            // We may have missed some.
+            Input::Connected(_) => subscription.rouse(),
+            _ => {}
         }
     }
 

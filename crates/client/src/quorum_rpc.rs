@@ -42,6 +42,8 @@ struct State<Reply> {
     /// How many of the questions were probes.
     probes: u64,
     awaits_receipts: bool,
+    /// No close is awaited then, whatever questions stand.
+    is_dozing: bool,
     /// When each was last sent a sheet again, while receipts are awaited.
     overdue: BTreeMap<OperatorId, Instant>,
     /// Those that have been sent something again on their present links, since that was last asked.
@@ -110,6 +112,7 @@ impl<Reply> QuorumRpc<Reply> {
             sent: 0,
             probes: 0,
             awaits_receipts: false,
+            is_dozing: false,
             overdue: BTreeMap::new(),
             reminded: BTreeSet::new(),
             round_trips: Default::default(),
@@ -317,12 +320,13 @@ impl<Reply> QuorumRpc<Reply> {
 
     /// The earliest window that some question is waiting for.
     pub fn first_awaited(&self) -> Option<Window> {
-        self.state
-            .lock()
-            .questions
-            .values()
-            .filter_map(|question| question.due_after)
-            .min()
+        let state = self.state.lock();
+        let windows = state.questions.values().filter_map(|it| it.due_after);
+        windows.min().filter(|_| !state.is_dozing)
+    }
+
+    pub fn set_dozing(&self, is_dozing: bool) {
+        self.state.lock().is_dozing = is_dozing;
     }
 
     /// Asks again whatever was due when the windows before `open` closed.

@@ -50,9 +50,12 @@ impl Client {
 
     /// The first step of [`Self::stay_ready`]. Gives the window that was open.
     pub async fn prepare_now(&self) -> Window {
-        let calendar = self.calendar().await;
+        self.prepare_by(&self.calendar().await).await
+    }
+
+    async fn prepare_by(&self, calendar: &Calendar) -> Window {
         if calendar.retired_before(calendar.open.round).is_none() {
-            self.prepare(&calendar).await;
+            self.prepare(calendar).await;
         }
         calendar.open
     }
@@ -60,12 +63,21 @@ impl Client {
     /// The other steps.
     pub async fn stay_ready_after(&self, mut prepared: Window) -> Infallible {
         loop {
-            let mut calendar = self.calendar().await;
+            let mut calendar = self.calendar_to_prepare_by().await;
             while calendar.open == prepared {
                 calendar = self.calendar_after(&calendar).await;
             }
             self.0.host.sleep(self.delay(&calendar)).await;
-            prepared = self.prepare_now().await;
+            self.until_awake().await;
+            prepared = self.prepare_by(&self.calendar_to_prepare_by().await).await;
+        }
+    }
+
+    /// In short rounds the operators have pushed one a moment ago.
+    async fn calendar_to_prepare_by(&self) -> Calendar {
+        match self.known_calendar().filter(|_| self.has_short_rounds()) {
+            Some(calendar) => calendar,
+            None => self.calendar().await,
         }
     }
 

@@ -63,8 +63,9 @@ const MEMBERS_MIN: u64 = 64;
 /// auctions.
 const NAMED_MEMBERS_MIN: u64 = 1024;
 
-/// What an auction may take by default, however short the windows are.
-const AUCTION_TIME_MIN: Duration = Duration::from_secs(60);
+/// A shorter period is a trial's.
+const PERIOD_MIN: Duration = Duration::from_secs(10);
+const TRIALS_AUCTION_TIME: Duration = Duration::from_secs(60);
 
 /// How many times its capacity a round can have, without any party having overdrawn.
 #[derive(Clone, Copy)]
@@ -93,11 +94,11 @@ pub fn default_auction_budget(memory_bytes: u64) -> u64 {
     (memory_bytes / 8).min(crate::AUCTION_BUDGET_BYTES)
 }
 
-/// One window. Short windows are mostly for trials, where an auction that overruns does less harm
-/// than a lack of slots.
+/// One window. In a trial, an auction that overruns does less harm than a lack of slots.
 pub fn default_auction_time(period: Option<Duration>) -> Duration {
     match period {
-        Some(period) => period.max(AUCTION_TIME_MIN),
+        Some(period) if period < PERIOD_MIN => TRIALS_AUCTION_TIME,
+        Some(period) => period,
         None => crate::AUCTION_TIME,
     }
 }

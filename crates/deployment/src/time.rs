@@ -103,7 +103,7 @@ impl<'a> Windows<'a> {
         })
     }
 
-    /// A window that is too short for one auction's default time is a trial's, and is held to that time.
+    /// A trial's window is held to a longer time than it has.
     fn length(&self) -> Duration {
         sizing::default_auction_time(Some(self.period))
     }

@@ -8,6 +8,7 @@
 //!   code and its links.
 
 pub mod cheaters;
+pub mod day;
 pub mod hostile;
 pub mod intercept;
 pub mod relay;

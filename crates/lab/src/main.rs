@@ -1,5 +1,5 @@
 use bulkhead::commands::{control, folder, keygen, player, worker};
-use bulkhead_lab::{cheaters::Credulity, hostile, relay, run, simulate};
+use bulkhead_lab::{cheaters::Credulity, day, hostile, relay, run, simulate};
 use clap::Parser;
 use std::{process::ExitCode, time::Duration};
 
@@ -14,6 +14,7 @@ enum Command {
     Simulate(simulate::command::Arguments),
     Hostile(hostile::Arguments),
     Relay(relay::Arguments),
+    Day(day::Arguments),
     /// Runs a control node, as `bulkhead control` does, with faults of its own
     Control {
         #[command(flatten)]
@@ -52,6 +53,7 @@ fn main() -> ExitCode {
         Command::Simulate(arguments) => simulate::command::run(arguments),
         Command::Hostile(arguments) => hostile::run(arguments),
         Command::Relay(arguments) => relay::run(arguments),
+        Command::Day(arguments) => day::run(arguments),
         Command::Control {
             product,
             misconduct,

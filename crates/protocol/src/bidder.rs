@@ -163,6 +163,9 @@ pub enum Request {
     IsLost(Shard),
     /// Whether the link's key is an [auditor's](crate::ledger::Ledger::auditor).
     IsAuditor,
+    /// Has the gateway say nothing on this link of rounds that close when they are due, until one
+    /// [concerns](Reply::Wake) the party. `None` ends that.
+    Doze(Option<Doze>),
 }
 
 impl Request {
@@ -205,6 +208,15 @@ impl Interest {
     pub fn name(&self) -> Digest {
         Digest::of("interest", self)
     }
+}
+
+/// What is to end a party's doze. An auction that names it, and its [news](crate::load::News), always do.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doze {
+    /// The party has read the results of all rounds before this one.
+    pub since: u64,
+    /// So does any auction that this admits.
+    pub follows: Option<Filter>,
 }
 
 /// How a watcher wants its results.
@@ -393,6 +405,10 @@ pub enum Reply {
         request: u32,
     },
     IsAuditor(bool),
+    /// To `Doze`, after the calendar: a listing has something for the party, or the gateway cannot tell.
+    Wake {
+        since: u64,
+    },
 }
 
 /// One operator's answer to `Watch`. When all is well there is one, which speaks for every shard.

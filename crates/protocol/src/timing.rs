@@ -111,6 +111,8 @@ const _: () = assert!(is_less(
 pub const LEAST_TIME_MAX: Duration = Duration::from_secs(15);
 /// For this long before a close, intake, the log and idle bidders all keep their full pace.
 pub const NEAR_CLOSE: Duration = Duration::from_secs(30);
+/// Rounds up to this long are *short*: a close is always near, and an idle party dozes through them.
+pub const SHORT_ROUND_MAX: Duration = Duration::from_secs(60);
 /// Clocks that differ by no more than this agree. An operator whose clock is further ahead goes by
 /// its peers'.
 pub const CLOCK_SKEW_MAX: Duration = Duration::from_secs(5);

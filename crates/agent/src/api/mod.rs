@@ -117,6 +117,7 @@ pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
     let refuse_unknown_options =
         from_fn_with_state(description.clone(), request_checks::refuse_unknown_options);
     let tell_of_losses = map_response_with_state(context.clone(), request_checks::tell_of_losses);
+    let waking = context.clone();
     // The program's own types are known once the operators have welcomed the agent.
     let describe = async move || {
         let mut description = Value::clone(&description);
@@ -129,6 +130,7 @@ pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
     api.route("/openapi.json", get(describe))
         .route_layer(from_fn(request_checks::check_body))
         .route_layer(refuse_unknown_options)
+        .layer(from_fn_with_state(waking, request_checks::wake))
         .layer(from_fn(caller::refuse_changes_by_readers))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(problem::restate))
@@ -139,7 +141,7 @@ pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
 
 /// Whether the cluster answers, and which round takes bids
 ///
-/// This never waits.
+/// It waits only if the agent has been dozing, and for three seconds at most.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "How things stand", body = Status)))]
 async fn status(State(context): Shared, Extension(caller): Extension<Caller>) -> Json<Status> {
     Json(context.status(caller.colleague()))

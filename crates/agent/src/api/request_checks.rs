@@ -1,9 +1,9 @@
 //! What every request and every answer passes through, so that no route can forget it.
 
-use crate::model::{
+use crate::{driver::AgentContext, model::{
     digits, orders,
     problem::{Kind, Problem},
-};
+}};
 use axum::{
     body::{Body, Bytes, to_bytes},
     extract::{FromRequest, MatchedPath, Query, Request, State},
@@ -93,4 +93,10 @@ pub async fn tell_of_losses(State(context): super::Shared, mut response: Respons
         response.headers_mut().insert("lost-rounds", count.into());
     }
     response
+}
+
+/// No request is answered by the calendar of an agent that dozes.
+pub async fn wake(State(context): State<Arc<AgentContext>>, request: Request, next: Next) -> Response {
+    let _in_use = context.wake().await;
+    next.run(request).await
 }

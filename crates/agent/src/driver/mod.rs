@@ -8,6 +8,7 @@ pub mod arrivals;
 mod bid_files;
 mod bids;
 mod disowned;
+pub mod dozing;
 mod drafts;
 mod dropping;
 mod feed;
@@ -47,6 +48,7 @@ use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Instant, Time, Window};
 use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, timing};
+use dozing::Attention;
 use other_versions::OtherVersions;
 use parking_lot::Mutex;
 use profiles::ListedProfiles;
@@ -107,6 +109,7 @@ pub struct AgentContext {
     /// Why the webhook's last attempt has failed.
     pub webhook_failure: Mutex<Option<String>>,
     started: Instant,
+    attention: Attention,
     /// Whether a quorum has said that it does not know the key.
     is_unknown: AtomicBool,
     /// Counts whatever changes a bid's status, and new links, since we may have missed such a thing.
@@ -141,6 +144,7 @@ pub struct Membership {
     pub store: Store,
     pub upgrade: Upgrade,
     tombstones: TombstoneKeeper,
+    attention: Attention,
     /// Those that have been needed so far, by their first rounds.
     versions: Mutex<BTreeMap<u64, Version>>,
     /// The first window whose results the agent is still waiting for. Those of earlier ones are in
@@ -211,6 +215,7 @@ impl AgentContext {
             store,
             account: OwnAccount::of(&host, &config),
             started: host.now(),
+            attention: Attention::new(&host),
             host,
             config,
             arrivals: Arrivals::default(),
@@ -389,6 +394,7 @@ impl AgentContext {
             store: self.store.clone(),
             upgrade: Upgrade::default(),
             tombstones: self.tombstones.clone(),
+            attention: self.attention.clone(),
             versions: Mutex::default(),
             awaited: watch::Sender::new(reading::resume_at(unread, joined)),
             market,

@@ -35,6 +35,7 @@ impl Bidder {
     /// A poster reads each listing as it is made. Ends only if the disk fails.
     pub(super) async fn follow_listings(&self) -> Result<Infallible> {
         loop {
+            self.client.until_awake().await;
             let calendar = self.calendar();
             let listed = self.last_listing_read();
             if self.has_posted_since(listed).await? {
@@ -96,7 +97,7 @@ impl Bidder {
         self.store.until(has_it).await;
     }
 
-    fn is_chained(&self) -> bool {
+    pub(super) fn is_chained(&self) -> bool {
         recognition::is_chained(self.interface(), &self.description)
     }
 

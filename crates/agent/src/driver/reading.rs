@@ -104,13 +104,19 @@ impl Bidder {
     }
 
     async fn follow(&self) -> Result<Infallible> {
+        let mut was_idle = false;
         loop {
             let window = resume_at(*self.awaited.borrow(), self.calendar().open);
             self.awaited
                 .send_if_modified(|it| std::mem::replace(it, window) != window);
             let version = self.under_opened(window.round).await?;
+            if std::mem::take(&mut was_idle) {
+                version.doze_from(window).await?;
+                continue;
+            }
             let (results, head) = version.fetch_results(window).await?;
             let reading = version.read(window, &results).await?;
+            was_idle = results.auctions.is_empty();
             self.store.make(Change::Read(reading)).await?;
             let next = window.next(version.stages());
             self.awaited.send_replace(next);
@@ -296,17 +302,24 @@ impl Bidder {
 
     /// A window's results, once the agent has passed it. To ask for them makes no event.
     pub async fn results(&self, window: Window) -> Result<Results> {
-        let mut awaited = self.awaited.subscribe();
-        awaited.wait_for(|awaited| *awaited > window).await?;
+        self.until_read(window).await?;
         self.under(window.round).await?.past_results(window).await
     }
 
     /// The same with every auction, whatever the agent's focus. They are not kept.
     pub async fn results_of_all(&self, window: Window) -> Result<Results> {
-        let mut awaited = self.awaited.subscribe();
-        awaited.wait_for(|awaited| *awaited > window).await?;
+        self.until_read(window).await?;
         let version = self.under(window.round).await?;
         Ok(version.fetch_with(window, &Focus::EVERYTHING).await?.0)
+    }
+
+    async fn until_read(&self, window: Window) -> Result<()> {
+        if *self.awaited.borrow() <= window {
+            let _in_use = self.stay_awake().await;
+            let mut awaited = self.awaited.subscribe();
+            awaited.wait_for(|awaited| *awaited > window).await?;
+        }
+        Ok(())
     }
 
     async fn past_results(&self, window: Window) -> Result<Results> {

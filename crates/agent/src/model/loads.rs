@@ -341,6 +341,10 @@ impl Load {
 
 impl Loads {
     /// `None` unless the load is the party's own.
+    pub fn has_live(&self) -> bool {
+        self.latest.values().any(|it| it.state.is_live())
+    }
+
     pub fn reference_of(&self, id: u64) -> Option<&str> {
         self.references.get(&id).map(Reference::as_str)
     }

@@ -17,6 +17,7 @@ pub use node::{Misconduct, ORDERS_VARIABLE, Orders};
 
 use anyhow::Result;
 use bulkhead::commands::{player, run as product};
+use bulkhead_host::Host;
 use bulkhead_mpc_core::Cpu;
 use clap::error::ErrorKind;
 use director::FaultInjector;
@@ -115,11 +116,14 @@ pub fn run(
 
 /// Plays some parties of a run, as `bulkhead player` does, so far from the operators.
 pub fn play_from_afar(product: player::Arguments, delay: Duration) -> Result<()> {
-    player::run_on(product, move |host| {
-        if delay.is_zero() {
-            host
-        } else {
-            Impairment::distant_bidder(&host, delay)
-        }
-    })
+    player::run_on(product, move |host| at_a_distance(host, delay))
+}
+
+/// The host of a bidder all of whose frames take so long to arrive.
+pub fn at_a_distance(host: Host, delay: Duration) -> Host {
+    if delay.is_zero() {
+        host
+    } else {
+        Impairment::distant_bidder(&host, delay)
+    }
 }

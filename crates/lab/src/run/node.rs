@@ -21,7 +21,7 @@ use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::Operator;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Holds the path of the file.
@@ -48,6 +48,9 @@ pub struct Misconduct {
     /// Compute with these kernels, and not the best that the processor has
     #[arg(long, value_name = "NAME", value_parser = kernels)]
     kernels: Option<Cpu>,
+    /// The round trip to other operators and to bidders
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    rtt_ms: u64,
 }
 
 pub fn kernels(name: &str) -> Result<Cpu> {
@@ -79,10 +82,11 @@ impl Misconduct {
         if let Some(path) = std::env::var_os(ORDERS_VARIABLE) {
             return Ok(Some(Source::Director(path.into())));
         }
-        if self.faults.is_empty() {
+        if self.faults.is_empty() && self.rtt_ms == 0 {
             return Ok(None);
         }
         let mut orders = Orders::default();
+        orders.conditions.delay = Duration::from_millis(self.rtt_ms) / 2;
         for kind in &self.faults {
             match kind {
                 Kind::Slow => orders.conditions.slow = Reach::Outside,

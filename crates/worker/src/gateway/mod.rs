@@ -9,6 +9,7 @@ mod account;
 mod bidder;
 mod delivery;
 mod door;
+mod dozers;
 mod listing;
 mod loads;
 mod log;
@@ -53,6 +54,7 @@ struct Gateway {
     log_questions: log::LogQuestions,
     delivery: delivery::Delivery,
     selections: Mutex<selections::Selections>,
+    dozers: dozers::Dozers,
     registry_turn: tokio::sync::Mutex<()>,
 }
 
@@ -85,6 +87,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         log_questions: Default::default(),
         delivery: Default::default(),
         selections: Mutex::default(),
+        dozers: Default::default(),
         registry_turn: Default::default(),
     });
     let worker = &gateway.worker;

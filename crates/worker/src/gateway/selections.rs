@@ -42,6 +42,16 @@ impl Gateway {
         let view = self.worker.view();
         selections.answer(view.deployment(asker.deployment), selection, asker)
     }
+
+    /// Whether the page would have anything, or the filter is none of this rule's.
+    pub(super) fn selects_any(&self, deployment: &Deployment, selection: &Selection, asker: &Account) -> bool {
+        if !selection.filter.fits(&deployment.program_of(selection.round).form) {
+            return true;
+        }
+        let candidates = (self.selections.lock()).candidates(deployment, selection, asker.party);
+        asker.charge(candidates.len() * WORD_BYTES);
+        !page_of(deployment, selection, candidates).is_empty()
+    }
 }
 
 impl Selections {
@@ -160,6 +170,10 @@ impl Selections {
         }
         let word_of = |auction: &AuctionId| listing[*auction as usize][word];
         let index = self.indexes.entry(key).or_default();
+        // Whoever looks for dozers has read its ledger before it took the lock.
+        if index.len() > listing.len() {
+            index.clear();
+        }
         // A listing only grows.
         if index.len() < listing.len() {
             index.extend(index.len() as AuctionId..listing.len() as AuctionId);

@@ -51,15 +51,18 @@ impl HeldCalendar {
     }
 }
 
-/// Sends the held calendar to all who have not had it.
-fn release_calendar(gateway: &Gateway, deployment: DeploymentId) {
+/// Sends the held calendar to all who have not had it. Those who doze get none that `is_routine`.
+fn release_calendar(gateway: &Gateway, deployment: DeploymentId, is_routine: bool) {
     let mut calendars = gateway.delivery.calendars.0.write();
     let Some(held) = calendars.remove(&deployment) else {
         return;
     };
     let told = held.told.into_inner();
     for account in gateway.accounts.lock().values() {
-        if account.deployment == deployment && !told.contains(&account.party) {
+        if account.deployment == deployment
+            && !told.contains(&account.party)
+            && !(is_routine && gateway.dozers.has_all_links_of(account))
+        {
             account.relay(&held.frame);
         }
     }
@@ -214,16 +217,17 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
             let Some(closed) =
                 before.and_then(|it| due_close(&gateway, deployment, &it, &calendar))
             else {
-                release_calendar(&gateway, deployment.id);
+                release_calendar(&gateway, deployment.id, false);
                 continue;
             };
             let own = gateway.clone();
             let release = async move {
                 own.worker.after_delivery(closed).await;
-                release_calendar(&own, closed.deployment);
+                release_calendar(&own, closed.deployment, true);
             };
             releasing.insert(deployment.id, gateway.worker.host.spawn(release));
         }
+        gateway.wake_dozers();
         let next = gateway.worker.view_after(&view).await;
         announce_roster(&gateway, &view, &next);
         announce_homes(&gateway, &view, &next);

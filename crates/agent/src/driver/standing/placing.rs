@@ -70,6 +70,7 @@ impl Bidder {
 
     async fn keep_placing(&self, window: Window, kept: &mut KeptMarket) -> Infallible {
         loop {
+            self.client.until_awake().await;
             let began = self.host.now();
             let placing = self.standing.placing.lock().await;
             let all = self.standing.lock().await.clone();

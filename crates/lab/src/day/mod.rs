@@ -1,0 +1,182 @@
+//! `bulkhead-lab day`: some of the parties of `benchmarks/day.py`, which plays a market in short rounds.
+
+mod party;
+mod traffic;
+
+use crate::run::at_a_distance;
+use anyhow::{Context, Result};
+use bulkhead_client::{Client, Config};
+use bulkhead_host::{Runtime, Threads, raise_open_file_limit};
+use bulkhead_primitives::Party;
+use bulkhead_protocol::genesis::Cluster;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use parking_lot::Mutex;
+use party::{Day, Player};
+use serde::Serialize;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+use traffic::{Kind, Shape, Traffic};
+
+const STARTING_AT_ONCE: usize = 32;
+
+/// Plays some parties of a day of short rounds, for `benchmarks/day.py`
+///
+/// It prints `ready` once they are connected, and begins on a line of its input. From then on it prints lines of JSON,
+/// which add up to the figures of each round.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    shape: Shape,
+    /// The cluster's folder. Without it, this prints all parties' rows for `admin admit --file`
+    #[arg(long)]
+    site: Option<PathBuf>,
+    /// It plays every so manyth party
+    #[arg(long, default_value_t = 1)]
+    slices: usize,
+    /// And begins with this one
+    #[arg(long, default_value_t = 0)]
+    slice: usize,
+    #[arg(long, default_value_t = 0)]
+    rtt_ms: u64,
+    /// Have every party read every round, as a baseline
+    // It gains a measure of what dozing saves. It is off because agents doze. Turn it on to measure a market
+    // whose parties all keep a page open (journal 3122).
+    #[arg(long)]
+    awake: bool,
+}
+
+/// What has happened in one round since the last line about it.
+#[derive(Default, Serialize)]
+struct Tally {
+    round: u64,
+    loads: usize,
+    /// How many results these parties are to get.
+    expected: usize,
+    right: usize,
+    wrong: usize,
+    /// How many parties have read it.
+    woken: usize,
+    rows: usize,
+    refused: Vec<String>,
+    /// From the close of the round before.
+    listing_ms: Vec<u32>,
+    /// From when each sheet was due.
+    receipt_ms: Vec<u32>,
+    /// From its close.
+    result_ms: Vec<u32>,
+}
+
+#[derive(Default)]
+struct Tallies(Mutex<BTreeMap<u64, Tally>>);
+
+impl Tallies {
+    fn note(&self, round: u64, change: impl FnOnce(&mut Tally)) {
+        change(self.0.lock().entry(round).or_insert_with(|| Tally {
+            round,
+            ..Tally::default()
+        }));
+    }
+
+    fn print(&self) -> Result<()> {
+        let tallies = mem::take(&mut *self.0.lock());
+        for tally in tallies.values() {
+            println!("{}", serde_json::to_string(tally)?);
+        }
+        Ok(())
+    }
+}
+
+fn name_of(party: Party, kind: Kind) -> String {
+    let role = if kind == Kind::Shipper { "shipper" } else { "carrier" };
+    format!("{role}-{}", party.number)
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let shape = arguments.shape;
+    let traffic = Traffic::new(shape);
+    let Some(site) = &arguments.site else {
+        for (party, kind) in traffic.parties() {
+            println!("{},{}", name_of(party, kind), shape.key(party).public());
+        }
+        return Ok(());
+    };
+    let parties = traffic.parties().into_iter().skip(arguments.slice);
+    let parties = Vec::from_iter(parties.step_by(arguments.slices));
+    let cluster: Cluster = bulkhead::files::read_toml(&site.join("cluster.toml"))?;
+    raise_open_file_limit();
+    let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
+    let start = |(party, kind), engine| {
+        let config = Config {
+            engine,
+            keep_rounds: 1,
+            ..Config::new(cluster.clone(), "lane".into(), shape.key(party))
+        };
+        let host = runtime.host(site.join("parties").join(name_of(party, kind)));
+        Client::start(at_a_distance(host, Duration::from_millis(arguments.rtt_ms) / 2), config)
+    };
+    let clients = runtime.block_on(async {
+        let first = start(*parties.first().context("the slice is empty")?, None).await?;
+        let starting = stream::iter(&parties[1..]).map(|it| start(*it, Some(first.engine().clone())));
+        let mut clients: Vec<Client> = starting.buffered(STARTING_AT_ONCE).try_collect().await?;
+        clients.insert(0, first);
+        let preparing = stream::iter(&clients).map(Client::prepare_now);
+        preparing.buffered(STARTING_AT_ONCE).count().await;
+        anyhow::Ok(clients)
+    })?;
+    println!("ready");
+    std::io::stdin().read_line(&mut String::new())?;
+
+    runtime.block_on(async {
+        let own = BTreeSet::from_iter(parties.iter().map(|(party, _)| *party));
+        let mut new_loads = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+        for round in 1..=shape.rounds {
+            for load in traffic.new_loads(round).into_iter().filter(|it| own.contains(&it.shipper)) {
+                new_loads.entry(load.shipper).or_default().entry(round).or_default().push(load);
+            }
+        }
+        let day = Arc::new(Day {
+            host: runtime.host_without_disk(),
+            schedule: clients[0].calendar().await.schedule(),
+            dozes: !arguments.awake,
+            tallies: Tallies::default(),
+            awards: Mutex::default(),
+            traffic,
+            new_loads,
+        });
+        let play = |(client, (_, kind)): (Client, &(Party, Kind))| {
+            let player = Player {
+                day: day.clone(),
+                client,
+                kind: *kind,
+            };
+            day.host.spawn(player.play())
+        };
+        let playing = try_join_all(clients.into_iter().zip(&parties).map(play));
+        tokio::select! {
+            biased;
+            outcome = playing => outcome.map(drop),
+            outcome = report(&day, &own) => outcome,
+        }
+    })
+}
+
+/// Ends a period after the last close.
+async fn report(day: &Day, own: &BTreeSet<Party>) -> Result<()> {
+    let Day { traffic, host, .. } = day;
+    for round in 1..=traffic.shape.rounds {
+        let listing = traffic.listing(round);
+        let parties = listing.iter().flat_map(|it| traffic.carriers(*it).chain([it.shipper]));
+        let expected = parties.filter(|it| own.contains(it)).count();
+        let loads = listing.iter().filter(|it| own.contains(&it.shipper)).count();
+        day.tallies.note(round, |it| (it.expected, it.loads) = (expected, loads));
+        host.sleep_until_wall_clock(day.close_of(round) + traffic.shape.period() / 2).await;
+        day.tallies.print()?;
+    }
+    host.sleep(traffic.shape.period() / 2).await;
+    day.tallies.print()
+}
