@@ -27,6 +27,7 @@ OPERATORS = 7
 # Their links and journals fit a limit of 20,000 open files.
 PARTIES_A_PROCESS = 1_500
 KEEP_ROUNDS = 8
+BROKERS_QUOTA = ["--slots=8", "--bids=5000", "--sheets=16"]
 FAR_AHEAD_S = 86_400
 # The operator whose nodes are watched.
 WATCHED = 1
@@ -111,13 +112,15 @@ class Market:
                 nodes[operator, role] = self.launch("bulkhead-lab", f"{role}-{operator}", role, *words, f"--rtt-ms={options.rtt_ms}")
                 if operator == WATCHED:
                     self.watched[role] = nodes[operator, role], home / folder
-        clock = [f"--period={options.period_s}", f"--first-close={FAR_AHEAD_S}"]
+        clock = [f"--period={options.period_s}", f"--first-close={int(time.time()) + FAR_AHEAD_S}"]
         network = [f"--for-rtt-ms={max(1, options.rtt_ms)}", "--for-mbit=1000", "--any-network"]
         self.admin("deploy", str(ROOT / "examples/lane.bh"), "--name=lane", *clock, *network)
         rows = self.run("day", *self.shape(), program="bulkhead-lab")
         key = self.run("bidder", "agent", "init", "--cluster=cluster.toml", "--deployment=lane").strip()
-        (self.site / "parties.csv").write_text(f"party,key\n{rows}carrier-99999,{key}\n")
-        self.admin("admit", "lane", "--file=parties.csv")
+        brokers, others = rows.split("\n\n")
+        for parties, quota in (brokers, BROKERS_QUOTA), (f"{others}carrier-99999,{key}", []):
+            (self.site / "parties.csv").write_text(f"party,key\n{parties}\n")
+            self.admin("admit", "lane", "--file=parties.csv", *quota)
         for (operator, _), node in nodes.items():
             if operator >= OPERATORS - options.dead:
                 node.kill()
@@ -128,12 +131,12 @@ class Market:
             self.players.append(self.launch("bulkhead-lab", f"players-{index}", "day", *self.shape(), *words))
 
     def begin(self) -> float:
-        """Gives about when round 0 closes."""
+        """Gives when round 0 closes."""
         for player in self.players:
             if player.stdout is None or player.stdout.readline() != "ready\n":
                 sys.exit(f"some parties could not start: {self.complaints()}")
-        first_close = time.time() + self.options.period_s
-        self.admin("schedule", "lane", f"--period={self.options.period_s}", f"--first-close={self.options.period_s}")
+        first_close = int(time.time()) + self.options.period_s + 5
+        self.admin("schedule", "lane", f"--period={self.options.period_s}", f"--first-close={first_close}")
         for player in self.players:
             print(file=player.stdin, flush=True)
             self.readers.append(threading.Thread(target=self.listen, args=(player.stdout,)))

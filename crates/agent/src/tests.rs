@@ -1,6 +1,7 @@
 //! The agent behind its routes, against real operators in the simulator.
 
 mod clock;
+mod dozing;
 #[expect(dead_code, reason = "the client's tests use the rest")]
 #[path = "../../client/tests/bidder/exchange.rs"]
 mod exchange;

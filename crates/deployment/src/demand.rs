@@ -4,7 +4,7 @@
 //! shards share a worker for as long as their demands add up to no more than it has.
 
 use crate::{
-    disk::{PARTS, PARTS_FOR_AUCTIONS, PARTS_FOR_BIDS, PARTS_FOR_SHEETS},
+    disk::Parts,
     sizing::BATCH_BYTES_MIN,
 };
 use bulkhead_protocol::{ledger::Deployment, limits::Capacity};
@@ -68,15 +68,16 @@ impl Demand {
         let divided_bytes = capacity
             .disk_bytes
             .saturating_sub(capacity.fixed_disk_bytes);
-        let disk = |parts, used, room| part(divided_bytes / PARTS * parts, used, room);
+        let parts = Parts::of(&program.form);
+        let disk = |parts, used, room| part(divided_bytes / Parts::ALL * parts, used, room);
         // The disk also has the sheets that the shard takes for others to clear.
         let skew = deployment.sharding(round).intake_skew_max();
         let bids = bounds.bids.max(bounds.intake_bids.div_ceil(skew));
         let auctions = auctions.max(bounds.intake_postings.div_ceil(skew));
         let disk_bytes = capacity.fixed_disk_bytes
-            + disk(PARTS_FOR_BIDS, bids, capacity.bids)
-            + disk(PARTS_FOR_SHEETS, bounds.sheets, capacity.sheets)
-            + disk(PARTS_FOR_AUCTIONS, auctions, capacity.auctions);
+            + disk(parts.bids, bids, capacity.bids)
+            + disk(parts.sheets, bounds.sheets, capacity.sheets)
+            + disk(parts.auctions, auctions, capacity.auctions);
         Self {
             memory_bytes,
             disk_bytes,

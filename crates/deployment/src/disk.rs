@@ -6,6 +6,7 @@
 use crate::{loads, sizing::CountedQuotas};
 use bulkhead_engine::{Engine, LinearPrice, TrafficPrice};
 use bulkhead_protocol::{
+    input_schema::InputSchema,
     ledger::{BACKLOG_ROUNDS, OPEN_ROUNDS},
     limits::Capacity,
     motion::Program,
@@ -32,10 +33,26 @@ const AUCTION_WEIGHT_BIDS: u64 = 2;
 const WEIGHT_BYTES_MIN: u64 = 1 << 10;
 
 /// How the disk is divided.
-pub(crate) const PARTS: u64 = PARTS_FOR_BIDS + PARTS_FOR_SHEETS + PARTS_FOR_AUCTIONS;
-pub(crate) const PARTS_FOR_BIDS: u64 = 14;
-pub(crate) const PARTS_FOR_SHEETS: u64 = 1;
-pub(crate) const PARTS_FOR_AUCTIONS: u64 = 1;
+pub(crate) struct Parts {
+    pub bids: u64,
+    pub sheets: u64,
+    pub auctions: u64,
+}
+
+impl Parts {
+    pub const ALL: u64 = 16;
+
+    pub fn of(form: &InputSchema) -> Self {
+        // A posted auction also pays for the loads that its poster may hold, which makes it three times as dear.
+        let auctions = if form.poster.is_some() { 3 } else { 1 };
+        let sheets = 1;
+        Self {
+            bids: Self::ALL - sheets - auctions,
+            sheets,
+            auctions,
+        }
+    }
+}
 
 /// What a shard takes with no bids to speak of: each stream's last batch, and the products that
 /// each window makes ahead.
@@ -51,7 +68,8 @@ pub fn within(disk_bytes: u64, capacity: Capacity, program: &Program, engine: &E
     let traffic = engine.traffic_price(bids_max(program));
     let price = price(program, engine, traffic);
     let fixed_disk_bytes = fixed_bytes(program, traffic, capacity);
-    let part_bytes = disk_bytes.saturating_sub(fixed_disk_bytes) / PARTS;
+    let part_bytes = disk_bytes.saturating_sub(fixed_disk_bytes) / Parts::ALL;
+    let parts = Parts::of(&program.form);
     let inputs = &program.form.inputs;
     let stages_with_bids: BTreeSet<_> = inputs.iter().map(|input| input.stage).collect();
     let window_bytes = part_bytes / stages_with_bids.len().max(1) as u64;
@@ -61,9 +79,9 @@ pub fn within(disk_bytes: u64, capacity: Capacity, program: &Program, engine: &E
     let sheet_bytes =
         LIVE_ROUNDS * QUOTAS_HELD * (COPIES * SHEET_BYTES + fragments * FRAGMENT_BYTES);
     Capacity {
-        bids: (capacity.bids).min(PARTS_FOR_BIDS * window_bytes / price.bytes_a_bid),
-        sheets: (capacity.sheets).min(PARTS_FOR_SHEETS * window_bytes / sheet_bytes),
-        auctions: (capacity.auctions).min(PARTS_FOR_AUCTIONS * part_bytes / price.bytes_an_auction),
+        bids: (capacity.bids).min(parts.bids * window_bytes / price.bytes_a_bid),
+        sheets: (capacity.sheets).min(parts.sheets * window_bytes / sheet_bytes),
+        auctions: (capacity.auctions).min(parts.auctions * part_bytes / price.bytes_an_auction),
         disk_bytes,
         fixed_disk_bytes,
         ..capacity
@@ -221,6 +239,19 @@ mod tests {
             }
         };
         LIVE_ROUNDS * QUOTAS_HELD * held + BACKLOG_ROUNDS * sent
+    }
+
+    /// The figures are those from before postings became loads.
+    #[test]
+    fn a_small_worker_has_room_for_as_many_posted_auctions_as_it_ever_had() {
+        let source = include_str!("../../../examples/lane.bh");
+        let compiled = bulkhead_compiler::compile(source, Default::default()).unwrap();
+        let engine = Engine::new(Arc::new(compiled));
+        let program = crate::describe("lane", source, &engine, 1, TripleLayout::SMALL);
+        let in_memory = crate::sizing::capacity(&program, &engine, 1 << 30, 1 << 27);
+        let capacity = within(8 << 30, in_memory, &program, &engine);
+        assert!(capacity.auctions >= 10_900, "{capacity:?}");
+        assert!(capacity.bids >= 369_119, "{capacity:?}");
     }
 
     #[test]

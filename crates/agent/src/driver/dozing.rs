@@ -100,13 +100,14 @@ impl Bidder {
         if !may_doze {
             return Ok(());
         }
-        let has_standing_bids = {
+        let acts_on_loads = {
             let state = self.store.state();
             let standing = &state.market.orders(self.first_round).standing;
             let live = live_at(self.client.exchange_time(), standing);
             live.iter().any(|it| it.wins_left() > 0)
+                || state.webhook.as_ref().is_some_and(|it| it.wishes.new_loads)
         };
-        let wake_for = match has_standing_bids {
+        let wake_for = match acts_on_loads {
             true => WakeFor::Followed,
             false => WakeFor::Own,
         };

@@ -32,7 +32,7 @@ const STARTING_AT_ONCE: usize = 32;
 pub struct Arguments {
     #[command(flatten)]
     shape: Shape,
-    /// The cluster's folder. Without it, this prints all parties' rows for `admin admit --file`
+    /// The cluster's folder. Without it, this prints rows for `admin admit --file`: the brokers', an empty one, and the rest
     #[arg(long)]
     site: Option<PathBuf>,
     /// It plays every so manyth party
@@ -100,9 +100,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let shape = arguments.shape;
     let traffic = Traffic::new(shape);
     let Some(site) = &arguments.site else {
-        for (party, kind) in traffic.parties() {
-            println!("{},{}", name_of(party, kind), shape.key(party).public());
-        }
+        let row = |(party, kind)| format!("{},{}\n", name_of(party, kind), shape.key(party).public());
+        let (brokers, others): (Vec<_>, _) = (traffic.parties().into_iter()).partition(|(_, kind)| *kind == Kind::Broker);
+        let rows = [brokers, others].map(|parties| String::from_iter(parties.into_iter().map(row)));
+        print!("{}", rows.join("\n"));
         return Ok(());
     };
     let parties = traffic.parties().into_iter().skip(arguments.slice);
