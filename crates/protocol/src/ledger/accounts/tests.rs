@@ -35,11 +35,13 @@ fn appoint(ledger: &mut Ledger, registrar: Option<&str>, revoke_from: Option<u32
     let appointment = Appointment {
         serial: ledger.deployments()[0].registrar.appointments,
         mandate: registrar.map(|name| Mandate {
+            suspensions_max: 0,
             key: key(name).public().clone(),
             first_number: FIRST_NUMBER,
             budget: vec![budget("carrier", 0), budget("shipper", 1)],
         }),
         revoke_from,
+        lifts_suspensions: false,
     };
     let change = Change::Registrar {
         deployment: 0,
@@ -61,6 +63,7 @@ struct Owner {
     adopts: Option<SecretKey>,
     adopted_seed: Option<[u8; 32]>,
     company: String,
+    carrier_number: &'static str,
     revision: u32,
     key_changes: usize,
 }
@@ -74,6 +77,7 @@ impl Owner {
             adopts: None,
             adopted_seed: None,
             company: company.into(),
+            carrier_number: "",
             revision: 0,
             key_changes: 0,
         }
@@ -108,6 +112,7 @@ impl Owner {
             keyring: Default::default(),
         };
         record.profile.company = self.company.clone();
+        record.profile.carrier_number = self.carrier_number.into();
         record.keyring.earlier_secrets = vec![[0; 16]; self.key_changes];
         record.keyring.adopted_seed = self.adopted_seed;
         let working = self.keys.iter().map(|(_, key)| key);
