@@ -14,11 +14,9 @@ use bulkhead_primitives::{DeploymentId, OperatorId, Window, codec};
 use bulkhead_protocol::{
     admin::{StartCode, Word},
     erasure::ErasedEpochs,
-    feed::Feed,
+    feed::{ADDRESS_BYTES_MAX, Feed},
     ledger::{Deployment, Entry},
 };
-
-const ADDRESS_BYTES_MAX: usize = 260;
 
 /// `None` if a peer's routes are not fit to pass on.
 fn routes_feed(operator: OperatorId, deployment: &Deployment, routes: &[String]) -> Option<Feed> {
@@ -139,7 +137,9 @@ impl ControlNode {
         worker.counters.awaits = None;
 
         let start = self.encoded_start();
+        let contacts = self.context.config.cluster.operators.iter();
         let mut opening = vec![
+            Feed::Gateways(contacts.map(|it| it.gateways.clone()).collect()),
             Feed::Erase(self.vault.contents.erased.clone()),
             Feed::Homes(self.vault.contents.layout.stamped_homes()),
         ];
