@@ -98,7 +98,8 @@ impl Client {
         rpc.set_dozing(true);
         let follows = (wake_for == WakeFor::Followed).then(|| self.2.rule.followed.lock().clone());
         let request = Request::Doze(Some(Doze { since, follows }));
-        let is_wake = move |reply: &Reply| matches!(reply, Reply::Wake { since: of } if *of == since);
+        let is_wake =
+            move |reply: &Reply| matches!(reply, Reply::Wake { since: of } if *of == since);
         let never = Window {
             round: u64::MAX,
             ..Window::first(self.welcome().deployment)
@@ -128,6 +129,8 @@ impl Client {
     /// For work that is to rest while the party dozes.
     pub async fn until_awake(&self) {
         let subscription = &self.0.subscription;
-        subscription.until_alertness(|it| it == Alertness::Awake).await;
+        subscription
+            .until_alertness(|it| it == Alertness::Awake)
+            .await;
     }
 }

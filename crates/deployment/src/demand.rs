@@ -3,10 +3,7 @@
 //! A capacity is cut for a worker that has nothing else to do, and few deployments fill theirs. So
 //! shards share a worker for as long as their demands add up to no more than it has.
 
-use crate::{
-    disk::Parts,
-    sizing::BATCH_BYTES_MIN,
-};
+use crate::{disk::Parts, sizing::BATCH_BYTES_MIN};
 use bulkhead_protocol::{ledger::Deployment, limits::Capacity};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -1,9 +1,12 @@
 //! What every request and every answer passes through, so that no route can forget it.
 
-use crate::{driver::AgentContext, model::{
-    digits, orders,
-    problem::{Kind, Problem},
-}};
+use crate::{
+    driver::AgentContext,
+    model::{
+        digits, orders,
+        problem::{Kind, Problem},
+    },
+};
 use axum::{
     body::{Body, Bytes, to_bytes},
     extract::{FromRequest, MatchedPath, Query, Request, State},
@@ -96,7 +99,11 @@ pub async fn tell_of_losses(State(context): super::Shared, mut response: Respons
 }
 
 /// No request is answered by the calendar of an agent that dozes.
-pub async fn wake(State(context): State<Arc<AgentContext>>, request: Request, next: Next) -> Response {
+pub async fn wake(
+    State(context): State<Arc<AgentContext>>,
+    request: Request,
+    next: Next,
+) -> Response {
     let _in_use = context.wake().await;
     next.run(request).await
 }

@@ -33,7 +33,10 @@ async fn overheard(market: &Market, party: Party, name: &str) -> (Folder, Heard)
         match reply {
             _ if operator.0 >= 2 => vec![reply],
             Reply::Wake { .. } | Reply::Receipt(_) => Vec::new(),
-            reply => [reply].into_iter().chain((0..12).map(|since| Reply::Wake { since })).collect(),
+            reply => [reply]
+                .into_iter()
+                .chain((0..12).map(|since| Reply::Wake { since }))
+                .collect(),
         }
     });
     let machine = market.exchange.world.machine(name);
@@ -45,15 +48,23 @@ async fn overheard(market: &Market, party: Party, name: &str) -> (Folder, Heard)
 async fn post(shipper: &Folder, reference: &str, miles: u32) -> u64 {
     let terms = json!({"reserve": 900, "max_transit": 24});
     let load = json!({"parameters": {"miles": miles}, "inputs": {"terms": terms}});
-    shipper.must("PUT", &format!("loads/{reference}"), load).await;
-    shipper.get("status").await["posting_round"].as_u64().unwrap()
+    shipper
+        .must("PUT", &format!("loads/{reference}"), load)
+        .await;
+    shipper.get("status").await["posting_round"]
+        .as_u64()
+        .unwrap()
 }
 
 /// It makes no request, which would wake the agent.
 async fn has_award_within(folder: &Folder, time: Duration) -> bool {
     let has_one = |state: &State| (state.market.history.latest(Feed::Awards) > 0).then_some(());
     let context = &folder.context;
-    context.host.timeout(time, context.store.until(has_one)).await.is_some()
+    context
+        .host
+        .timeout(time, context.store.until(has_one))
+        .await
+        .is_some()
 }
 
 #[test]
@@ -86,21 +97,33 @@ fn a_load_that_it_follows_wakes_a_standing_bid_in_time_and_no_other_does() {
         let world = &market.exchange.world;
         start_the_clock(&market).await;
         let (carrier, heard) = overheard(&market, CARRIER, "cab").await;
-        carrier.must("PUT", "following", json!({"miles": [7]})).await;
+        carrier
+            .must("PUT", "following", json!({"miles": [7]}))
+            .await;
         let terms = json!({
             "input": "offers", "value": {"linehaul": 400, "fuel": 0, "transit": 1}, "limits": {},
             "wins_max": 1, "expires": "2999-01-01T00:00:00Z",
         });
-        carrier.must("PUT", "standing-bids/lane?unmatched=true", terms).await;
+        carrier
+            .must("PUT", "standing-bids/lane?unmatched=true", terms)
+            .await;
         world.sleep(A_WHILE).await;
         heard.lock().clear();
         let shipper = market.folder(SHIPPER, "office").await;
         post(&shipper, "elsewhere", 8).await;
         world.sleep(30 * PERIOD).await;
-        assert!(heard.lock().iter().all(|it| matches!(it, Reply::Calendar(_))));
+        assert!(
+            heard
+                .lock()
+                .iter()
+                .all(|it| matches!(it, Reply::Calendar(_)))
+        );
 
         post(&shipper, "urgent", 7).await;
-        assert!(has_award_within(&carrier, 2 * PERIOD).await, "it has slept through its load");
+        assert!(
+            has_award_within(&carrier, 2 * PERIOD).await,
+            "it has slept through its load"
+        );
     });
 }
 
@@ -115,9 +138,14 @@ fn a_device_that_dozes_tells_at_once_of_what_another_has_won_or_sold() {
         market.window.round = post(&shipper, "urgent", 7).await;
         market.exchange.world.sleep(PERIOD).await;
         let carrier = market.folder(CARRIER, "cab").await;
-        market.bid(&carrier, json!({"linehaul": 400, "fuel": 0, "transit": 1})).await;
+        market
+            .bid(&carrier, json!({"linehaul": 400, "fuel": 0, "transit": 1}))
+            .await;
         for office in [carriers_office, shippers_office] {
-            assert!(has_award_within(&office, PERIOD).await, "it has slept through an award");
+            assert!(
+                has_award_within(&office, PERIOD).await,
+                "it has slept through an award"
+            );
         }
     });
 }

@@ -92,7 +92,11 @@ impl Tallies {
 }
 
 fn name_of(party: Party, kind: Kind) -> String {
-    let role = if kind == Kind::Shipper { "shipper" } else { "carrier" };
+    let role = if kind == Kind::Shipper {
+        "shipper"
+    } else {
+        "carrier"
+    };
     format!("{role}-{}", party.number)
 }
 
@@ -100,8 +104,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let shape = arguments.shape;
     let traffic = Traffic::new(shape);
     let Some(site) = &arguments.site else {
-        let row = |(party, kind)| format!("{},{}\n", name_of(party, kind), shape.key(party).public());
-        let (brokers, others): (Vec<_>, _) = (traffic.parties().into_iter()).partition(|(_, kind)| *kind == Kind::Broker);
+        let row =
+            |(party, kind)| format!("{},{}\n", name_of(party, kind), shape.key(party).public());
+        let (brokers, others): (Vec<_>, _) =
+            (traffic.parties().into_iter()).partition(|(_, kind)| *kind == Kind::Broker);
         let rows = [brokers, others].map(|parties| String::from_iter(parties.into_iter().map(row)));
         print!("{}", rows.join("\n"));
         return Ok(());
@@ -118,11 +124,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
             ..Config::new(cluster.clone(), "lane".into(), shape.key(party))
         };
         let host = runtime.host(site.join("parties").join(name_of(party, kind)));
-        Client::start(at_a_distance(host, Duration::from_millis(arguments.rtt_ms) / 2), config)
+        Client::start(
+            at_a_distance(host, Duration::from_millis(arguments.rtt_ms) / 2),
+            config,
+        )
     };
     let clients = runtime.block_on(async {
         let first = start(*parties.first().context("the slice is empty")?, None).await?;
-        let starting = stream::iter(&parties[1..]).map(|it| start(*it, Some(first.engine().clone())));
+        let starting =
+            stream::iter(&parties[1..]).map(|it| start(*it, Some(first.engine().clone())));
         let mut clients: Vec<Client> = starting.buffered(STARTING_AT_ONCE).try_collect().await?;
         clients.insert(0, first);
         let preparing = stream::iter(&clients).map(Client::prepare_now);
@@ -136,8 +146,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let own = BTreeSet::from_iter(parties.iter().map(|(party, _)| *party));
         let mut new_loads = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for round in 1..=shape.rounds {
-            for load in traffic.new_loads(round).into_iter().filter(|it| own.contains(&it.shipper)) {
-                new_loads.entry(load.shipper).or_default().entry(round).or_default().push(load);
+            for load in traffic
+                .new_loads(round)
+                .into_iter()
+                .filter(|it| own.contains(&it.shipper))
+            {
+                new_loads
+                    .entry(load.shipper)
+                    .or_default()
+                    .entry(round)
+                    .or_default()
+                    .push(load);
             }
         }
         let day = Arc::new(Day {
@@ -171,11 +190,18 @@ async fn report(day: &Day, own: &BTreeSet<Party>) -> Result<()> {
     let Day { traffic, host, .. } = day;
     for round in 1..=traffic.shape.rounds {
         let listing = traffic.listing(round);
-        let parties = listing.iter().flat_map(|it| traffic.carriers(*it).chain([it.shipper]));
+        let parties = listing
+            .iter()
+            .flat_map(|it| traffic.carriers(*it).chain([it.shipper]));
         let expected = parties.filter(|it| own.contains(it)).count();
-        let loads = listing.iter().filter(|it| own.contains(&it.shipper)).count();
-        day.tallies.note(round, |it| (it.expected, it.loads) = (expected, loads));
-        host.sleep_until_wall_clock(day.close_of(round) + traffic.shape.period() / 2).await;
+        let loads = listing
+            .iter()
+            .filter(|it| own.contains(&it.shipper))
+            .count();
+        day.tallies
+            .note(round, |it| (it.expected, it.loads) = (expected, loads));
+        host.sleep_until_wall_clock(day.close_of(round) + traffic.shape.period() / 2)
+            .await;
         day.tallies.print()?;
     }
     host.sleep(traffic.shape.period() / 2).await;

@@ -53,7 +53,13 @@ fn load_of(parameters: &[u64]) -> Load {
 
 impl Day {
     pub fn close_of(&self, round: u64) -> Time {
-        self.schedule.close_of(Window { round, ..Window::first(0) }, 1)
+        self.schedule.close_of(
+            Window {
+                round,
+                ..Window::first(0)
+            },
+            1,
+        )
     }
 
     fn millis_since(&self, moment: Time) -> u32 {
@@ -62,11 +68,16 @@ impl Day {
 
     fn award(&self, round: u64, load: Load) -> Arc<Option<Award>> {
         let mut awards = self.awards.lock();
-        while awards.first_key_value().is_some_and(|((of, _), _)| of + 2 < round) {
+        while awards
+            .first_key_value()
+            .is_some_and(|((of, _), _)| of + 2 < round)
+        {
             awards.pop_first();
         }
         let award = awards.entry((round, load));
-        award.or_insert_with(|| self.traffic.award(round, load).into()).clone()
+        award
+            .or_insert_with(|| self.traffic.award(round, load).into())
+            .clone()
     }
 }
 
@@ -77,7 +88,9 @@ impl Player {
             let lanes = self.day.traffic.lanes_of(self.client.party());
             // No load is so short.
             let lanes = lanes.into_iter().chain([0]).map(|it| json!(it));
-            let filter = self.client.filter(&[("miles".into(), lanes.collect())].into());
+            let filter = self
+                .client
+                .filter(&[("miles".into(), lanes.collect())].into());
             self.client.follow(filter.map_err(anyhow::Error::msg)?);
         }
         tokio::select! {
@@ -100,7 +113,11 @@ impl Player {
         let mut seen = 0;
         loop {
             if self.day.dozes {
-                let wake_for = if bids { WakeFor::Followed } else { WakeFor::Own };
+                let wake_for = if bids {
+                    WakeFor::Followed
+                } else {
+                    WakeFor::Own
+                };
                 self.client.doze(round, wake_for).await;
                 let calendar = self.client.known_calendar().context("no calendar")?;
                 round = round.max(calendar.open.round);
@@ -117,13 +134,18 @@ impl Player {
             let reading = async { Ok(self.client.results(window, &Focus::OWN).await?) };
             let ((), published) = try_join(taking_part, reading).await?;
             let waited_ms = self.day.millis_since(self.day.close_of(round));
-            let right = published.results.iter().filter(|it| self.is_right(round, it));
+            let right = published
+                .results
+                .iter()
+                .filter(|it| self.is_right(round, it));
             let right = right.count();
             self.day.tallies.note(round, |tally| {
                 tally.woken += 1;
                 tally.right += right;
                 tally.wrong += published.results.len() - right;
-                tally.result_ms.extend((!published.results.is_empty()).then_some(waited_ms));
+                tally
+                    .result_ms
+                    .extend((!published.results.is_empty()).then_some(waited_ms));
             });
             self.client.mark_read(&published.head.statement).await?;
             round += 1;
@@ -139,7 +161,9 @@ impl Player {
             return false;
         };
         let load = load_of(&result.parameters);
-        let winner = public["winner"].as_str().and_then(|it| engine.interface().party_named(it));
+        let winner = public["winner"]
+            .as_str()
+            .and_then(|it| engine.interface().party_named(it));
         let price = private.as_ref().and_then(|it| it.get("price")?.as_u64());
         match (&*self.day.award(round, load), winner) {
             (Some(award), Some(winner)) => {
@@ -160,7 +184,9 @@ impl Player {
             return Ok(());
         }
         let waited_ms = self.day.millis_since(self.day.close_of(round - 1));
-        self.day.tallies.note(round, |it| it.listing_ms.push(waited_ms));
+        self.day
+            .tallies
+            .note(round, |it| it.listing_ms.push(waited_ms));
         self.client.take_stock(window).await;
 
         let mut orders = Vec::new();
@@ -174,10 +200,21 @@ impl Player {
                 value: Some(json!(offer)),
             }));
         }
-        let sheets = if self.kind == Kind::Broker { SHEETS_OF_A_BROKER } else { 1 };
-        let mut requests = Vec::from_iter(orders.chunks(orders.len().div_ceil(sheets)).map(<[_]>::to_vec));
+        let sheets = if self.kind == Kind::Broker {
+            SHEETS_OF_A_BROKER
+        } else {
+            1
+        };
+        let mut requests = Vec::from_iter(
+            orders
+                .chunks(orders.len().div_ceil(sheets))
+                .map(<[_]>::to_vec),
+        );
         if traffic.withdraws(round, party) {
-            let withdrawal = |order| Order { value: None, ..order };
+            let withdrawal = |order| Order {
+                value: None,
+                ..order
+            };
             requests.push(orders.into_iter().map(withdrawal).collect());
         }
         // Most come late.
@@ -204,7 +241,10 @@ impl Player {
         for (&first_round, loads) in self.day.new_loads.get(&party).into_iter().flatten() {
             let round = first_round - 1;
             let mut random = traffic.shape.random(&("moment", round, party));
-            let lead = traffic.shape.period().mul_f64(random.random_range(0.0..0.6));
+            let lead = traffic
+                .shape
+                .period()
+                .mul_f64(random.random_range(0.0..0.6));
             let due = self.day.close_of(round) - MARGIN - lead;
             host.sleep_until_wall_clock(due - TYPING).await;
             self.client.wake().await;
@@ -238,8 +278,12 @@ impl Player {
             let verdict = ticket.verdict().await?;
             self.day.tallies.note(round, |tally| {
                 tally.rows += rows;
-                tally.receipt_ms.push(verdict.at.since(due).as_millis() as u32);
-                tally.refused.extend((verdict.fate != Fate::Saved).then(|| format!("{:?}", verdict.fate)));
+                tally
+                    .receipt_ms
+                    .push(verdict.at.since(due).as_millis() as u32);
+                tally
+                    .refused
+                    .extend((verdict.fate != Fate::Saved).then(|| format!("{:?}", verdict.fate)));
             });
         }
         Ok(())

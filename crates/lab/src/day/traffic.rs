@@ -94,7 +94,10 @@ pub struct Traffic {
 }
 
 fn carrier(number: u32) -> Party {
-    Party { number, role: CARRIER }
+    Party {
+        number,
+        role: CARRIER,
+    }
 }
 
 /// One of so many, the first far likelier than the last.
@@ -157,7 +160,9 @@ impl Traffic {
     }
 
     pub fn parties(&self) -> Vec<(Party, Kind)> {
-        let of_kind = |numbers: Range<u32>, role, kind| numbers.map(move |number| (Party { number, role }, kind));
+        let of_kind = |numbers: Range<u32>, role, kind| {
+            numbers.map(move |number| (Party { number, role }, kind))
+        };
         let busy = self.brokers + self.truckers;
         let all = of_kind(0..self.brokers, CARRIER, Kind::Broker)
             .chain(of_kind(self.brokers..busy, CARRIER, Kind::Trucker))
@@ -169,7 +174,11 @@ impl Traffic {
     /// In miles.
     pub fn lanes_of(&self, trucker: Party) -> Vec<u16> {
         let lanes = (SHORTEST_LANE_MILES..).zip(&self.followers);
-        Vec::from_iter(lanes.filter(|(_, it)| it.contains(&trucker)).map(|(miles, _)| miles))
+        Vec::from_iter(
+            lanes
+                .filter(|(_, it)| it.contains(&trucker))
+                .map(|(miles, _)| miles),
+        )
     }
 
     /// Those whose first run is in this round.
@@ -187,7 +196,10 @@ impl Traffic {
 
     /// In how many rounds it runs.
     pub fn runs_of(&self, load: Load) -> u64 {
-        let is_lasting = self.shape.random(&("lasting", load)).random_ratio(1, LASTING_ODDS);
+        let is_lasting = self
+            .shape
+            .random(&("lasting", load))
+            .random_ratio(1, LASTING_ODDS);
         if is_lasting { LASTING_RUNS } else { 1 }
     }
 
@@ -212,7 +224,9 @@ impl Traffic {
     /// Those who make an offer for it.
     pub fn carriers(&self, load: Load) -> impl Iterator<Item = Party> {
         let followers = &self.followers[usize::from(load.miles - SHORTEST_LANE_MILES)];
-        (0..self.brokers).map(carrier).chain(followers.iter().copied())
+        (0..self.brokers)
+            .map(carrier)
+            .chain(followers.iter().copied())
     }
 
     /// By slot. Prices are in whole dollars, so that some tie.
@@ -253,7 +267,9 @@ impl Traffic {
         prices.retain(|_, price| *price == best);
         Some(Award {
             cheapest: prices.into_keys().collect(),
-            price: rising.get(1).map_or(terms.reserve, |it| terms.reserve.min(*it)),
+            price: rising
+                .get(1)
+                .map_or(terms.reserve, |it| terms.reserve.min(*it)),
         })
     }
 }

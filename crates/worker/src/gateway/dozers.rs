@@ -68,7 +68,11 @@ impl Dozer {
             let Some(loads) = deployment.loads_of(round) else {
                 return true;
             };
-            let first = if round == from.round { from.auctions } else { 0 };
+            let first = if round == from.round {
+                from.auctions
+            } else {
+                0
+            };
             let range = first..deployment.auctions(round).len() as AuctionId;
             let selects = |which, filter: &Filter| {
                 let selection = Selection {
@@ -81,7 +85,9 @@ impl Dozer {
             };
             (round > *since && loads.news.contains_key(&self.account.party))
                 || selects(Interest::NamingMe, &Filter::default())
-                || follows.as_ref().is_some_and(|it| selects(Interest::All, it))
+                || follows
+                    .as_ref()
+                    .is_some_and(|it| selects(Interest::All, it))
         })
     }
 
@@ -101,14 +107,21 @@ impl Dozers {
     /// Whether every link that the party has here dozes.
     pub fn has_all_links_of(&self, account: &Account) -> bool {
         let all = self.0.lock();
-        let of_party = all.get(&account.deployment).and_then(|it| it.by_party.get(&account.party));
+        let of_party = all
+            .get(&account.deployment)
+            .and_then(|it| it.by_party.get(&account.party));
         of_party.is_some_and(|it| it.len() >= account.direct_links() as usize)
     }
 }
 
 impl Gateway {
     /// `None` if it has woken the link at once.
-    pub(super) fn doze(self: &Arc<Self>, account: &Arc<Account>, link: &Sender, doze: Doze) -> Option<Dozing> {
+    pub(super) fn doze(
+        self: &Arc<Self>,
+        account: &Arc<Account>,
+        link: &Sender,
+        doze: Doze,
+    ) -> Option<Dozing> {
         let mut all = self.dozers.0.lock();
         let view = self.worker.view();
         let deployment = view.deployment(account.deployment);
@@ -123,7 +136,11 @@ impl Gateway {
             return None;
         }
         let dozers = all.entry(deployment.id).or_default();
-        dozers.by_party.entry(account.party).or_default().push(dozer);
+        dozers
+            .by_party
+            .entry(account.party)
+            .or_default()
+            .push(dozer);
         Some(Dozing {
             gateway: self.clone(),
             account: account.clone(),
@@ -140,7 +157,9 @@ impl Gateway {
             let end = Place::end_of(deployment);
             let from = std::mem::replace(&mut dozers.checked, end);
             let is_empty = |round| {
-                let has_no_news = deployment.loads_of(round).is_some_and(|it| it.news.is_empty());
+                let has_no_news = deployment
+                    .loads_of(round)
+                    .is_some_and(|it| it.news.is_empty());
                 let listed = deployment.auctions(round).len() as AuctionId;
                 (round == from.round && listed == from.auctions) || (has_no_news && listed == 0)
             };
@@ -161,13 +180,18 @@ impl Gateway {
 impl Drop for Dozing {
     /// The link has missed calendars, unless it has been woken.
     fn drop(&mut self) {
-        let Account { deployment, party, .. } = *self.account;
+        let Account {
+            deployment, party, ..
+        } = *self.account;
         let mut all = self.gateway.dozers.0.lock();
         let by_party = &mut all.entry(deployment).or_default().by_party;
         let Some(links) = by_party.get_mut(&party) else {
             return;
         };
-        let was_dozing = links.extract_if(.., |it| it.link.is_same(&self.link)).count() > 0;
+        let was_dozing = links
+            .extract_if(.., |it| it.link.is_same(&self.link))
+            .count()
+            > 0;
         if links.is_empty() {
             by_party.remove(&party);
         }

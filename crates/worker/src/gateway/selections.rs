@@ -45,8 +45,16 @@ impl Gateway {
     }
 
     /// Whether the page would have anything, or the filter is none of this rule's.
-    pub(super) fn selects_any(&self, deployment: &Deployment, selection: &Selection, asker: &Account) -> bool {
-        if !selection.filter.fits(&deployment.program_of(selection.round).form) {
+    pub(super) fn selects_any(
+        &self,
+        deployment: &Deployment,
+        selection: &Selection,
+        asker: &Account,
+    ) -> bool {
+        if !selection
+            .filter
+            .fits(&deployment.program_of(selection.round).form)
+        {
             return true;
         }
         let candidates = (self.selections.lock()).candidates(deployment, selection, asker.party);
