@@ -259,6 +259,7 @@ impl Player {
                     every: Some(1),
                     last_round: Some(round + traffic.runs_of(*load)),
                     expires: None,
+                    network: None,
                 };
                 posts.push(Post::of(Reference::new(&format!("{round}-{index}"))?, new));
             }
