@@ -171,6 +171,9 @@ pub enum Request {
     },
     /// For the log.
     ChangeNetwork(Box<SignedChange>),
+    /// Has the gateway say nothing on this link of rounds that close when they are due, until one
+    /// [concerns](Reply::Wake) the party. `None` ends that.
+    Doze(Option<Doze>),
 }
 
 impl Request {
@@ -214,6 +217,15 @@ impl Interest {
     pub fn name(&self) -> Digest {
         Digest::of("interest", self)
     }
+}
+
+/// What is to end a party's doze. An auction that names it, and its [news](crate::load::News), always do.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doze {
+    /// The party has read the results of all rounds before this one.
+    pub since: u64,
+    /// So does any auction that this admits.
+    pub follows: Option<Filter>,
 }
 
 /// How a watcher wants its results.
@@ -417,6 +429,10 @@ pub enum Reply {
     NetworkChange(Digest, Verdict),
     /// Comes unasked, after the welcome and whenever it changes, if the party has ever been suspended.
     Suspension(Box<Suspension>),
+    /// To `Doze`, after the calendar: a listing has something for the party, or the gateway cannot tell.
+    Wake {
+        since: u64,
+    },
 }
 
 /// Which workers take a party's sheets, as far as one gateway knows.
