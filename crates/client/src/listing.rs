@@ -7,6 +7,7 @@
 
 use crate::{
     Client,
+    lasting_loads::PartialPage,
     quorum_rpc::{Answers, repeated},
 };
 use bulkhead_host::{Fetch, Fetcher, Overlap};
@@ -195,6 +196,9 @@ impl Client {
                 Some(last) if page.len() >= length => last.auction + 1,
                 _ => listed,
             };
+            if *which == Interest::All && page.len() > FEW && self.has_short_rounds() {
+                self.0.lasting_loads.lock().note(round, &page);
+            }
             self.keep(round, page).await;
             if let Some(known) = self.0.listings.lock().get_mut(&round) {
                 known.searched.insert(search, from);
@@ -491,6 +495,53 @@ impl PageDownload<'_> {
         }
     }
 
+    async fn length_max(&self) -> usize {
+        listing_page_length(&self.client.rule_of(self.selection.round).await.program.form)
+    }
+
+    /// On one operator's word.
+    async fn page(&self, operator: OperatorId, selection: Selection) -> Option<Vec<Listed>> {
+        let name = selection.name();
+        let is_answer =
+            move |reply: &Reply| matches!(reply, Reply::Selection { name: of, .. } if *of == name);
+        let request = Request::Selection(selection);
+        let inquiry = self.client.0.rpc.ask([operator], &request, is_answer);
+        let (_, reply) = inquiry.pausing(PAGE_PAUSES).next().await;
+        let Reply::Selection { auctions, .. } = &*reply else {
+            return None;
+        };
+        // A longer page is false, and not worth hashing or copying.
+        (auctions.len() <= self.length_max().await).then(|| auctions.clone())
+    }
+
+    /// The same, with only those parameters sent that no earlier round has had.
+    async fn page_by_outline(&self, operator: OperatorId) -> Option<Vec<Listed>> {
+        let name = self.selection.name();
+        let is_answer = move |reply: &Reply| matches!(reply, Reply::SelectionOutline { name: of, .. } if *of == name);
+        let request = Request::SelectionOutline(self.selection.clone());
+        let inquiry = self.client.0.rpc.ask([operator], &request, is_answer);
+        let (_, reply) = inquiry.pausing(PAGE_PAUSES).next().await;
+        let Reply::SelectionOutline { outline, .. } = &*reply else {
+            return None;
+        };
+        let entries = outline.entries(self.length_max().await)?;
+        let PartialPage { mut known, missing } = self.client.0.lasting_loads.lock().fill(entries);
+        // The operator has the whole page ready.
+        if missing.len() > known.len() {
+            return self.page(operator, self.selection.clone()).await;
+        }
+        if !missing.is_empty() {
+            let rest = Selection {
+                which: Interest::These(missing),
+                filter: Filter::default(),
+                ..self.selection.clone()
+            };
+            known.extend(self.page(operator, rest).await?);
+            known.sort_by_key(|it| it.auction);
+        }
+        Some(known)
+    }
+
     /// A hash that t + 1 operators give, and so an honest one.
     fn agreed_digest(&self) -> Option<Digest> {
         let one_honest = self.client.committee().one_honest();
@@ -534,32 +585,19 @@ impl Fetch for PageDownload<'_> {
         Some((*source, ()))
     }
 
-    async fn attempt(&self, _lap: u32, operator: OperatorId, (): ()) -> Option<Vec<Listed>> {
-        let name = self.selection.name();
-        let is_answer = move |reply: &Reply| match reply {
-            Reply::Selection { name: of, .. } => *of == name,
-            _ => false,
+    async fn attempt(&self, lap: u32, operator: OperatorId, (): ()) -> Option<Vec<Listed>> {
+        let Selection { round, which, .. } = &self.selection;
+        // Later laps do without, so that no mistake of ours can last.
+        let has_some = lap == 1
+            && *which == Interest::All
+            && self.client.0.lasting_loads.lock().has_any_for(*round);
+        let auctions = match has_some {
+            true => self.page_by_outline(operator).await?,
+            false => self.page(operator, self.selection.clone()).await?,
         };
-        let request = Request::Selection(self.selection.clone());
-        let rpc = &self.client.0.rpc;
-        let mut inquiry = rpc
-            .ask([operator], &request, is_answer)
-            .pausing(PAGE_PAUSES);
-        let (_, reply) = inquiry.next().await;
-        let Reply::Selection { auctions, .. } = &*reply else {
-            return None;
-        };
-        // A longer page is false, and not worth hashing or copying.
-        let rule = self.client.rule_of(self.selection.round).await;
-        if auctions.len() > listing_page_length(&rule.program.form) {
-            return None;
-        }
         // Fewer could all be cheaters, who would then choose which auctions we see.
-        let vouchers = self.vouchers_for(selection_digest(auctions));
-        if vouchers.len() < self.client.committee().one_honest() {
-            return None;
-        }
-        Some(auctions.clone())
+        let vouchers = self.vouchers_for(selection_digest(&auctions));
+        (vouchers.len() >= self.client.committee().one_honest()).then_some(auctions)
     }
 }
 

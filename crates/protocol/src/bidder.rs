@@ -6,6 +6,7 @@
 //! it changes. Whatever can be large comes in [pages](crate::page).
 
 use crate::{
+    outline::Outline,
     appeal::{Appeal, Ruling},
     close::Moves,
     extract::Extract,
@@ -174,6 +175,8 @@ pub enum Request {
     /// Has the gateway say nothing on this link of rounds that close when they are due, until one
     /// [concerns](Reply::Wake) the party. `None` ends that.
     Doze(Option<Doze>),
+    /// For a party that has most of the page's loads from earlier rounds.
+    SelectionOutline(Selection),
 }
 
 impl Request {
@@ -432,6 +435,10 @@ pub enum Reply {
     /// To `Doze`, after the calendar: a listing has something for the party, or the gateway cannot tell.
     Wake {
         since: u64,
+    },
+    SelectionOutline {
+        name: Digest,
+        outline: Outline,
     },
 }
 

@@ -50,6 +50,7 @@ pub mod log;
 pub mod motion;
 pub mod network;
 pub mod operator;
+pub mod outline;
 pub mod page;
 pub mod party_seal;
 pub mod receipt;

@@ -8,6 +8,7 @@ use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, codec};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Selection, selection_digest},
     ledger::{Deployment, WindowState},
+    outline::Outline,
 };
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,11 +20,12 @@ const KEPT_BYTES_MAX: usize = 16 << 20;
 /// A shorter page is quicker to make again than worth pushing out another.
 const KEPT_PAGE_BYTES_MIN: usize = 2 << 10;
 
-/// The encoded replies to `Selection` and `SelectionDigest`.
+/// The encoded replies to `Selection`, `SelectionDigest` and `SelectionOutline`.
 #[derive(Clone)]
 pub struct Frames {
     pub page: Bytes,
     pub digest: Bytes,
+    pub outline: Bytes,
 }
 
 #[derive(Default)]
@@ -99,13 +101,13 @@ impl Selections {
     }
 
     fn keep(&mut self, name: (DeploymentId, Digest), frames: Frames) {
-        self.kept_bytes += frames.page.len();
+        self.kept_bytes += frames.bytes();
         self.kept.insert(name, frames);
         self.oldest_first.push_back(name);
         while self.kept_bytes > KEPT_BYTES_MAX
             && let Some(oldest) = self.oldest_first.pop_front()
         {
-            self.kept_bytes -= self.kept.remove(&oldest).map_or(0, |it| it.page.len());
+            self.kept_bytes -= self.kept.remove(&oldest).map_or(0, |it| it.bytes());
         }
     }
 
@@ -231,9 +233,15 @@ fn page_of(
 }
 
 impl Frames {
+    fn bytes(&self) -> usize {
+        self.page.len() + self.outline.len()
+    }
+
     fn of(name: Digest, auctions: Vec<Listed>) -> Self {
         let digest = selection_digest(&auctions);
+        let outline = Outline::of(&auctions);
         Self {
+            outline: codec::encode(&Reply::SelectionOutline { name, outline }),
             page: codec::encode(&Reply::Selection { name, auctions }),
             digest: codec::encode(&Reply::SelectionDigest { name, digest }),
         }
