@@ -4,6 +4,7 @@ use crate::{
     CostModel, Route, Version, Wire,
     gate::{Gate, Key, Signed, WideCall, signed_id},
     kernels::{self, words},
+    route::HeldRoutes,
     wire::{Moment, Node},
 };
 use bulkhead_mpc_core::{GROUP_BITS, Template};
@@ -26,6 +27,7 @@ pub struct Circuit {
     pub(crate) known_calls: FxHashMap<(Template, Vec<u64>), u64>,
     /// ANDs built since everything was last evaluated, dead ones too.
     pub(crate) backlog: u64,
+    pub(crate) routes: HeldRoutes,
     pub(crate) tally: CircuitCounts,
     /// The longest that `pending` has been.
     pub(crate) most_pending: usize,
@@ -54,6 +56,7 @@ impl Circuit {
             known: FxHashMap::default(),
             known_calls: FxHashMap::default(),
             backlog: 0,
+            routes: HeldRoutes::default(),
             tally: CircuitCounts::default(),
             most_pending: 0,
             nodes: 0,
@@ -373,6 +376,9 @@ impl Circuit {
             self.backlog += lanes as u64;
         }
         let moment = gate.moment(self.now);
+        if let Gate::Take(_, route) | Gate::Place(_, route) = &gate {
+            self.routes.note(route, moment.layer);
+        }
         let node = self.node(lanes, true, moment, OnceLock::new(), Some(gate));
         self.pending.push(Arc::downgrade(&node));
         Wire::of(node)

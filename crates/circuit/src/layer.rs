@@ -113,9 +113,15 @@ fn share_flags(calls: Vec<Call>, shape: CostModel) -> Vec<Call> {
     }
 
     for (flags, mut alike) in by_flags {
-        let keep = Template::keep(flags.len());
+        // A template of its own pays only in a layer that fills its groups.
+        let takes_many = flags.len() == 1 && alike[0].lanes() >= GROUP_BITS;
         while !alike.is_empty() {
-            let bits = alike.len().min(Template::KEEP_BITS);
+            let keep = if takes_many && alike.len() >= Template::MANY_BITS - 1 {
+                Template::KEEP_MANY
+            } else {
+                Template::keep(flags.len())
+            };
+            let bits = alike.len().min(keep.outputs());
             if shape.price(keep, 1) >= shape.price(alike[0].template, bits) {
                 break;
             }

@@ -1,6 +1,7 @@
 //! Public rearrangements of lanes.
 
 use crate::kernels::{self, words};
+use rustc_hash::FxHashMap;
 use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicU64, Ordering},
@@ -172,6 +173,37 @@ impl Route {
         let mut bits = vec![0; from.len() / words(self.lanes()) * words(self.sources())];
         kernels::expand(&mut bits, from, self.selection());
         bits
+    }
+}
+
+/// The routes that gates hold until they have run. Dead gates count too.
+#[derive(Default)]
+pub(crate) struct HeldRoutes {
+    /// By id: the last layer that takes it, and its bytes. Only sums are taken, so its order cannot matter.
+    routes: FxHashMap<u64, (u32, usize)>,
+    pub bytes: usize,
+    pub last_layer: u32,
+}
+
+impl HeldRoutes {
+    /// Shorter routes take little beside their gates, whose number is bounded.
+    const LANES_MIN: usize = 1 << 10;
+
+    pub fn note(&mut self, route: &Route, layer: u32) {
+        if route.lanes() < Self::LANES_MIN {
+            return;
+        }
+        let (last, _) = self.routes.entry(route.id()).or_insert_with(|| {
+            self.bytes += size_of_val(route.indices());
+            (layer, size_of_val(route.indices()))
+        });
+        *last = layer.max(*last);
+        self.last_layer = layer.max(self.last_layer);
+    }
+
+    pub fn release_up_to(&mut self, layer: u32) {
+        self.routes.retain(|_, &mut (last, _)| last > layer);
+        self.bytes = self.routes.values().map(|&(_, bytes)| bytes).sum();
     }
 }
 

@@ -19,6 +19,10 @@ pub const EXCHANGE_BITS: usize = 1 << 25;
 pub const PENDING_GATES: usize = 1 << 18;
 /// Bounds the memory of wires, should all pending ANDs fall in one layer.
 pub const PENDING_ANDS: u64 = 1 << 28;
+/// Once pending gates hold so much in routes, a deep circuit starts to run before it is whole.
+const PENDING_ROUTE_BYTES: usize = 6 << 20;
+/// Its last layers are left pending, so that what is built next can still share their exchanges.
+const LAYERS_LEFT: u32 = 8;
 
 /// A node, and the gate that was taken out of it to be run.
 type Job = (Arc<Node>, Gate);
@@ -67,8 +71,8 @@ impl Circuit {
         revealed
     }
 
-    /// Runs every live gate if so many have piled up that memory is at stake. Call it between steps
-    /// of anything that can build without bound.
+    /// Runs every live gate if so many have piled up that memory is at stake, and the earlier half if
+    /// their routes have. Call it between steps of anything that can build without bound.
     pub async fn relieve(&mut self, mpc: &mut impl MpcBackend) {
         if self.pending.len() > PENDING_GATES || self.backlog > PENDING_ANDS {
             let deepest = self
@@ -78,6 +82,10 @@ impl Circuit {
                 .map(|node| node.moment.layer)
                 .max();
             self.run(deepest.unwrap_or(self.now), mpc).await;
+        }
+        let depth = self.routes.last_layer.saturating_sub(self.now);
+        if self.routes.bytes > PENDING_ROUTE_BYTES && depth >= 2 * LAYERS_LEFT {
+            self.run(self.now + depth / 2, mpc).await;
         }
     }
 
@@ -122,6 +130,7 @@ impl Circuit {
         self.known.clear();
         self.known_calls.clear();
         self.backlog = 0;
+        self.routes.release_up_to(horizon);
         self.pending.retain(|node| {
             let Some(node) = node.upgrade() else {
                 return false;

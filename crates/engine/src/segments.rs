@@ -27,6 +27,15 @@ pub struct Pairing {
     pub tails: Route,
 }
 
+/// Appends the sizes of so many groups that have `rows` between them. The larger come last.
+fn split_evenly(rows: u32, groups: u32, sizes: &mut Vec<u32>) {
+    let Some(size) = rows.checked_div(groups) else {
+        return;
+    };
+    let smaller = groups - rows % groups;
+    sizes.extend((0..groups).map(|group| size + u32::from(group >= smaller)));
+}
+
 impl Segments {
     pub fn new(lengths: impl IntoIterator<Item = u32>) -> Self {
         let lengths = lengths.into_iter();
@@ -76,6 +85,15 @@ impl Segments {
         self.lengths().max().unwrap_or(0)
     }
 
+    /// Each length that a run has, rising, and how many runs have it.
+    pub fn tally(&self) -> impl Iterator<Item = (u32, usize)> + use<> {
+        let mut counts = vec![0; self.longest() as usize + 1];
+        for length in self.lengths() {
+            counts[length as usize] += 1;
+        }
+        (0..).zip(counts).filter(|&(_, count)| count > 0)
+    }
+
     /// Of a binary tree over the longest run.
     pub fn levels(&self) -> u32 {
         self.longest().next_power_of_two().ilog2()
@@ -87,9 +105,15 @@ impl Segments {
         let mut groups_of_lanes = Vec::with_capacity(self.lanes());
         let mut sizes = Vec::new();
         for length in self.lengths() {
+            // Most runs of a sender's own rows are such.
+            if length == 1 {
+                groups_of_lanes.push(1);
+                sizes.push(1);
+                continue;
+            }
             let groups = length.div_ceil(most(length));
             groups_of_lanes.push(groups);
-            sizes.extend((0..groups).map(|group| (length + group) / groups));
+            split_evenly(length, groups, &mut sizes);
         }
         (Self::new(groups_of_lanes), Self::new(sizes))
     }
@@ -104,8 +128,7 @@ impl Segments {
             while !run.is_empty() {
                 let single = apart.next_if(|&row| row < run.end);
                 let length = single.unwrap_or(run.end) - run.start;
-                let groups = length.div_ceil(most);
-                sizes.extend((0..groups).map(|group| (length + group) / groups));
+                split_evenly(length, length.div_ceil(most), &mut sizes);
                 sizes.extend(single.map(|_| 1));
                 run.start += length + 1;
             }

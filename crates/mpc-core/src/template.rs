@@ -29,6 +29,7 @@ enum Kind {
     Outer { flags: u8 },
     Spread { digit: u8, bits: u8 },
     Counter,
+    KeepMany,
 }
 
 impl Template {
@@ -40,13 +41,15 @@ impl Template {
     pub const KEEP_FLAGS_MAX: usize = 3;
     /// How many bits one [`keep`](Self::keep) gate takes.
     pub const KEEP_BITS: usize = 8;
+    /// The same for [`KEEP_MANY`](Self::KEEP_MANY).
+    pub const MANY_BITS: usize = 16;
     /// How many flags an [`outer`](Self::outer) gate can take.
     pub const OUTER_FLAGS: [usize; 2] = [3, 7];
     /// The widest digit of a [`spread`](Self::spread) gate, and how many bits it can take.
     pub const DIGIT_BITS_MAX: usize = 5;
     pub const SPREAD_BITS: [usize; 4] = [2, 3, 4, 7];
     /// No template has more inputs.
-    pub const INPUTS_MAX: usize = Self::FAN_IN_MAX + Self::KEEP_BITS;
+    pub const INPUTS_MAX: usize = 1 + Self::MANY_BITS;
 
     /// Takes k bits, and gives their elementary symmetric polynomials e₂ to eₖ. The last is their
     /// AND, and e₂ and e₄ are the higher bits of their count.
@@ -80,6 +83,9 @@ impl Template {
     pub fn keep(flags: usize) -> Self {
         Self::listed(Kind::Keep { flags: flags as u8 })
     }
+
+    /// As [`Self::keep`] under one flag, which it opens once for [`Self::MANY_BITS`] bits.
+    pub const KEEP_MANY: Self = Self(Kind::KeepMany);
 
     /// Takes some flags and then [`Self::KEEP_BITS`] bits, and gives each flag times each bit, flag
     /// by flag.
@@ -118,6 +124,7 @@ impl Template {
             Kind::Keep { flags } | Kind::Outer { flags } => flags + Self::KEEP_BITS as u8,
             Kind::Spread { digit, bits } => digit + bits,
             Kind::Counter => 6,
+            Kind::KeepMany => 1 + Self::MANY_BITS as u8,
         })
     }
 
@@ -138,6 +145,7 @@ impl Template {
             Kind::Outer { flags } => usize::from(flags) * Self::KEEP_BITS,
             Kind::Spread { digit, bits } => under(digit, bits.into()),
             Kind::Counter => 30,
+            Kind::KeepMany => Self::MANY_BITS,
         }
     }
 
@@ -186,7 +194,7 @@ static WIRINGS: LazyLock<BTreeMap<Kind, Wiring>> = LazyLock::new(|| {
     for digit in 2..=Template::DIGIT_BITS_MAX {
         kinds.extend(Template::SPREAD_BITS.map(|bits| Template::spread(digit, bits).0));
     }
-    kinds.push(Kind::Counter);
+    kinds.extend([Kind::Counter, Kind::KeepMany]);
     kinds
         .into_iter()
         .map(|kind| (kind, Wiring::new(kind.polynomials())))
@@ -194,7 +202,7 @@ static WIRINGS: LazyLock<BTreeMap<Kind, Wiring>> = LazyLock::new(|| {
 });
 
 /// A product of inputs: bit i is set if input i is a factor.
-type Monomial = u16;
+type Monomial = u32;
 /// A sum of such products.
 type Polynomial = Vec<Monomial>;
 
@@ -229,7 +237,7 @@ impl Kind {
                 within(digit, 2, Template::DIGIT_BITS_MAX)
                     && Template::SPREAD_BITS.contains(&bits.into())
             }
-            Self::Counter => true,
+            Self::Counter | Self::KeepMany => true,
         }
     }
 
@@ -262,6 +270,7 @@ impl Kind {
             Self::Spread { digit, bits } => (1..=first(digit))
                 .flat_map(|set| times_each(set, digit, bits))
                 .collect(),
+            Self::KeepMany => times_each(first(1), 1, Template::MANY_BITS as u8).collect(),
             Self::Counter => {
                 let [p1, p2, p3, x2] = [0b11, 0b1100, 0b11_0000, 0b100];
                 vec![vec![p1, p2, p3], vec![p1 | p2, p1 | p3, p2 | p3, p1 | x2]]

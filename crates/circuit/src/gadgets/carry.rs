@@ -84,6 +84,10 @@ impl Circuit {
 
     /// The carry that enters each column, and then the one that leaves the last.
     pub(super) fn all_carries(&mut self, columns: Vec<Stretch>, carry: Wire) -> Vec<Wire> {
+        // No column can change it, as when one operand is zero. Wide gates would not see that.
+        if columns.iter().all(|column| column.carry.is_same_as(&carry)) {
+            return vec![carry; columns.len() + 1];
+        }
         match self.shortcut_that_pays(&columns, &carry) {
             Some(Shortcut::Radix(radix)) => return self.all_carries_wide(columns, carry, radix),
             Some(Shortcut::Skewed(network)) => {

@@ -28,7 +28,8 @@ pub struct FieldCost {
     /// One, or all that have this width. Two that are compared may save only if both are narrowed.
     pub fields: Vec<SecretField>,
     pub bits: u32,
-    /// The mean over the bits that the narrowest trial leaves out. `None` if none was tried.
+    /// The mean over the bits that a trial leaves out: the narrowest, unless that spends its gates on
+    /// fewer exchanges. `None` if none was tried.
     pub each_bit: Option<BitCost>,
     /// The widths that were tried, the widest first.
     pub narrower: Vec<Saving>,
@@ -111,10 +112,14 @@ impl FieldCost {
     /// Adds a trial that is narrower than all before it.
     pub fn add(&mut self, saving: Saving) {
         let dropped = i64::from(self.bits - saving.bits);
-        self.each_bit = Some(BitCost {
-            and_gates: saving.and_gates / dropped,
-            opened_bits: saving.opened_bits / dropped,
-        });
+        let saves_more =
+            |wider: &Saving| wider.and_gates > saving.and_gates && wider.depth < saving.depth;
+        if !self.narrower.iter().any(saves_more) {
+            self.each_bit = Some(BitCost {
+                and_gates: saving.and_gates / dropped,
+                opened_bits: saving.opened_bits / dropped,
+            });
+        }
         self.narrower.push(saving);
     }
 

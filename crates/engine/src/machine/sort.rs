@@ -195,7 +195,7 @@ fn change_ends(circuit: &mut Circuit, wires: &mut [Wire], changes: Number, ends:
 /// The route that sorts each segment stably by plaintext keys.
 fn order(segments: &Segments, keys: &[Column]) -> Result<Route, Error> {
     let mut order: Vec<u32> = (0..segments.rows() as u32).collect();
-    let mut ranked = Vec::new();
+    let mut ranked: Vec<u64> = Vec::new();
     // Each pass is stable, so the key that is sorted by last counts most.
     for key in keys.iter().rev().filter(|key| key.as_uniform().is_none()) {
         let words = key.words()?;
@@ -203,10 +203,22 @@ fn order(segments: &Segments, keys: &[Column]) -> Result<Route, Error> {
         for run in segments.runs() {
             let rows = &mut order[run.start as usize..run.end as usize];
             if !rows.is_sorted_by_key(rank) {
-                ranked.extend(rows.iter().map(|row| (rank(row), *row)));
-                ranked.sort_by_key(|&(rank, _)| rank);
-                for (row, (_, sorted)) in rows.iter_mut().zip(ranked.drain(..)) {
-                    *row = sorted;
+                // One word for each row sorts fastest. Its low half is the row's place, for ties.
+                if key.scalar.bits() > u32::BITS || key.scalar.is_signed() {
+                    rows.sort_by_key(rank);
+                    continue;
+                }
+                ranked.extend(
+                    (0..)
+                        .zip(&*rows)
+                        .map(|(at, row)| words[*row as usize] << 32 | at),
+                );
+                ranked.sort_unstable();
+                for word in &mut ranked {
+                    *word = rows[*word as u32 as usize].into();
+                }
+                for (row, sorted) in rows.iter_mut().zip(ranked.drain(..)) {
+                    *row = sorted as u32;
                 }
             }
         }

@@ -222,5 +222,6 @@ fn a_markets_forecast_has_the_exchanges_of_its_slowest_stream() {
             20 * estimated.abs_diff(slowest) <= slowest,
             "{name}: {estimated} for {slowest}"
         );
+        assert!(slowest <= 110, "{name}: {slowest}");
     }
 }

@@ -5,6 +5,7 @@ use crate::{
     scattered::Scattered,
 };
 use bulkhead_engine::{CostModel, rehearse, rehearse_with};
+use bulkhead_mpc_core::Template;
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 
 /// Keys are narrow, so that many are equal, and the sender and slot show which row was taken.
@@ -133,4 +134,25 @@ fn a_second_price_opens_few_more_bits_than_the_best_row_alone() {
     let best = opened_bits("some.min_by(|offer| offer.price)");
     let both = opened_bits(SECOND_PRICES[1]);
     assert!(both < best * 3 / 2, "{both} against {best}");
+}
+
+/// Only a layer with thousands of pairs takes that gate.
+#[test]
+fn wide_rows_of_a_large_batch_are_chosen_many_bits_to_a_gate() {
+    let source = program(SECOND_PRICES[3]).replace("price: u3", "price: u32");
+    let central = bulkhead_language::lower(&source).unwrap();
+    let engine = engine(&source, false).with_shape(CostModel::wide(500_000, 24));
+    let plan = Arbitrary {
+        rounds: 1,
+        auctions: 80,
+        members: 200,
+        slots: 2,
+        ..Arbitrary::default()
+    };
+    let workload = plan.generate(engine.interface());
+    let usage = &rehearse(&engine, &workload).unwrap().joints[0].usage;
+    assert!(usage.groups().any(|(it, _)| it == Template::KEEP_MANY));
+    let shared = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap();
+    let expected = evaluate(&central, &workload, 0).unwrap();
+    assert!(compare(&expected, &shared.lines).is_empty());
 }

@@ -32,9 +32,11 @@ impl Meetings {
         let mut earlier = Vec::with_capacity(of_heats.rows());
         let mut later = Vec::with_capacity(of_heats.rows());
         for heat in heats.runs() {
-            for entrant in heat.clone() {
-                earlier.extend(heat.start..entrant);
-                later.resize(earlier.len(), entrant);
+            for entrant in heat.start + 1..heat.end {
+                for rival in heat.start..entrant {
+                    earlier.push(rival);
+                    later.push(entrant);
+                }
             }
         }
         Self {
@@ -58,19 +60,19 @@ impl Meetings {
         }
     }
 
-    /// `chosen` leads from all the heats to these.
-    pub fn rivals(&self, heats: &Segments, chosen: &Route) -> Rivals {
+    /// `chosen` leads from all the heats to these, each of which leaves out its first `held` entrants.
+    pub fn rivals(&self, heats: &Segments, chosen: &Route, held: u32) -> Rivals {
         let rival = |nth: u32| {
-            let lanes: u32 = heats.lengths().filter(|&size| nth + 1 < size).sum();
+            let lanes: u32 = heats.lengths().filter(|&own| nth + 1 < held + own).sum();
             let mut entrants = Vec::with_capacity(lanes as usize);
             let mut views = Vec::with_capacity(lanes as usize);
             for (run, &heat) in heats.runs().zip(chosen.indices()) {
-                let size = run.end - run.start;
+                let size = held + run.end - run.start;
                 if nth + 1 < size {
                     entrants.extend(run);
                     // No entrant is its own rival, so those up to this place look one further.
                     let first = self.view(heat as usize, 0, nth + 1);
-                    views.extend(first..first + nth + 1);
+                    views.extend(first + held..first + nth + 1);
                     views.extend((nth + 1..size).map(|own| self.view(heat as usize, own, nth)));
                 }
             }
@@ -79,7 +81,8 @@ impl Meetings {
                 views: Route::sparse(2 * self.count(), views),
             }
         };
-        Rivals((0..heats.longest().saturating_sub(1)).map(rival).collect())
+        let most_rivals = (held + heats.longest()).saturating_sub(1);
+        Rivals((0..most_rivals).map(rival).collect())
     }
 }
 

@@ -5,7 +5,11 @@
 //! Each list then takes the smallest heats that get it to the top in that many: a heat costs the
 //! square of its size.
 
-use super::{Merge, losers::Draw, placing::classes};
+use super::{
+    Merge,
+    losers::Draw,
+    placing::{challengers, classes, first_holds},
+};
 use crate::{column::Column, segments::Segments};
 use bulkhead_circuit::{Circuit, Cost, CostModel, Number};
 use bulkhead_mpc_core::Template;
@@ -22,6 +26,8 @@ const MEETINGS_A_LATE_WINNER: usize = 16;
 /// keeps a batch's work in proportion to its bids, which is what an estimate counts on.
 const ANDS_A_BID_MAX: u64 = 6;
 const WIDE_ANDS_A_BID_MAX: u64 = 48;
+/// How many leading bits of a list's length a plan looks at.
+const LENGTH_BITS: u32 = 5;
 /// This bounds the memory of one stage.
 pub(super) const COMPARED_BITS_MAX: u64 = 1 << 25;
 
@@ -89,10 +95,14 @@ impl Heats {
 /// For each length of a list that is still contested, how many lists have it.
 pub(super) type Lengths = BTreeMap<u32, u64>;
 
+/// A plan takes time for each length, so they are rounded up to a few. The longest stays as it is.
 pub(super) fn contested(lists: &Segments) -> Lengths {
+    let longest = lists.longest();
     let mut lengths = Lengths::new();
-    for length in lists.lengths().filter(|&length| length > 1) {
-        *lengths.entry(length).or_default() += 1;
+    for (length, count) in lists.tally().filter(|&(length, _)| length > 1) {
+        let step = 1 << length.ilog2().saturating_sub(LENGTH_BITS - 1);
+        let rounded = length.next_multiple_of(step).min(longest);
+        *lengths.entry(rounded).or_default() += count as u64;
     }
     lengths
 }
@@ -186,6 +196,8 @@ impl Merge {
             ..
         } = standing;
         let mut shape = circuit.shape();
+        // The shard waits for its deepest batch, so a close call goes to the plan with fewer stages.
+        shape.exchange = shape.exchange.saturating_add(shape.exchange / 10 * 3);
         // Early heats were played in vain unless they save a stage, in every batch of the shard.
         if standing.follows_early_heats {
             shape.exchange = shape.exchange.saturating_add(shape.exchange / 2);
@@ -315,16 +327,45 @@ impl Prices {
         if (comparisons * self.key_bits) as u64 > COMPARED_BITS_MAX {
             return None;
         }
-        // Each row is kept once for each place that it may end up in.
-        let destinations: usize = (0..filled).map(|place| self.places - place).sum();
-        let placing = self.placing(field, self.row_bits, destinations, self.places);
+        let placing = if first_holds([filled, self.places]) {
+            let second_bits = (self.places - 1) * self.row_bits;
+            self.challenging(field, self.row_bits, second_bits, self.places)
+        } else {
+            // Each row is kept once for each place that it may end up in.
+            let destinations: usize = (0..filled).map(|place| self.places - place).sum();
+            self.placing(&field.entrants, self.row_bits, destinations, self.places)
+        };
         Some(self.shape.comparison(self.key_bits, comparisons, lead) + placing)
+    }
+
+    /// Of keeping so many bits of each winner and of each runner-up, where the [first holds](first_holds)
+    /// each of the `places`.
+    pub fn challenging(
+        &self,
+        field: &Field,
+        winner_bits: usize,
+        second_bits: usize,
+        places: usize,
+    ) -> Cost {
+        let (pairs, others) = challengers(&field.entrants);
+        let of_pairs = self.shape.keeping(1, winner_bits, pairs);
+        let of_others = self.placing(&others, winner_bits + second_bits, 1, places);
+        Cost {
+            layers: of_pairs.layers.max(of_others.layers),
+            work: of_pairs.work.saturating_add(of_others.work),
+        }
     }
 
     /// Of counting who comes in so many `places`, and of keeping so many `bits` of each entrant, once
     /// for each of its `destinations`.
-    pub fn placing(&self, field: &Field, bits: usize, destinations: usize, places: usize) -> Cost {
-        let classes = classes(self.shape, &field.entrants);
+    fn placing(
+        &self,
+        entrants: &BTreeMap<u32, usize>,
+        bits: usize,
+        destinations: usize,
+        places: usize,
+    ) -> Cost {
+        let classes = classes(self.shape, entrants);
         let mut placing = Cost::default();
         for &(size, entrants) in &classes {
             let lanes = entrants * destinations;

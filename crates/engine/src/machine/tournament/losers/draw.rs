@@ -6,6 +6,7 @@ use crate::machine::tournament::stages::{
 };
 use crate::segments::Segments;
 use bulkhead_circuit::Cost;
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 /// A winner takes along a key for each stage, so its gates grow as the square of this.
@@ -22,8 +23,8 @@ pub struct Draw {
     prices: Prices,
     stages: u32,
     heat_max: u32,
-    /// By a list's length, and the stages that it has played.
-    known: BTreeMap<(u32, u32), Option<Way>>,
+    /// By a list's length, and the stages that it has played. It is only looked up.
+    known: FxHashMap<(u32, u32), Option<Way>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,7 +75,7 @@ impl Draw {
                     prices,
                     stages,
                     heat_max,
-                    known: BTreeMap::new(),
+                    known: FxHashMap::default(),
                 };
                 if let Some(cost) = draw.cost(lengths, played, lead)
                     && prices.shape.total(cost) < cost_max
@@ -160,7 +161,7 @@ impl Draw {
         let keeping = match size {
             0 | 1 => 0,
             2 => winner_bits,
-            _ => size * (winner_bits + key_bits),
+            _ => (size - 1) * (winner_bits + key_bits),
         };
         size * (size - 1) / 2 * COMPARING * key_bits + keeping
     }
@@ -170,7 +171,7 @@ impl Draw {
 /// too much memory.
 fn stage(
     prices: Prices,
-    mut field: Field,
+    field: Field,
     lead: u32,
     winner_bits: usize,
     second_bits: usize,
@@ -179,13 +180,7 @@ fn stage(
         return None;
     }
     let shape = prices.shape;
-    let pairs = field.entrants.remove(&2).unwrap_or(0) / 2;
-    let of_pairs = shape.keeping(1, winner_bits, pairs);
     let places = 1 + usize::from(second_bits > 0);
-    let of_larger = prices.placing(&field, winner_bits + second_bits, 1, places);
-    let keeping = Cost {
-        layers: of_pairs.layers.max(of_larger.layers),
-        work: of_pairs.work.saturating_add(of_larger.work),
-    };
+    let keeping = prices.challenging(&field, winner_bits, second_bits, places);
     Some(shape.comparison(prices.key_bits, field.meetings, lead) + keeping)
 }
