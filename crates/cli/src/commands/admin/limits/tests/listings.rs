@@ -34,12 +34,12 @@ fn the_line_carries_the_default_quotas_in_small_auctions_too() {
 #[test]
 fn quotas_are_refused_that_an_open_rounds_listing_leaves_no_time_for() {
     let (mut ledger, _) = deployed_far(&source_of("market"), 600);
-    enact(&mut ledger, listing(50_000));
+    enact(&mut ledger, listing(300_000));
     let parties = tidewaters_parties();
     let refusal = plan(&ledger.deployments()[1], &parties, QuotaOptions::default())
         .err()
         .unwrap();
-    assert!(refusal.to_string().contains("50000 auctions"), "{refusal}");
+    assert!(refusal.to_string().contains("300000 auctions"), "{refusal}");
     admit(&mut ledger, &parties, with_bids(70_000));
 }
 
