@@ -14,7 +14,7 @@ use crate::shard::{
     },
 };
 use bulkhead_engine::Engine;
-use bulkhead_host::DiskError;
+use bulkhead_host::{DiskError, Host};
 use bulkhead_language::interface::Award;
 use bulkhead_mpc_core::{CircuitsSerial, MpcBackend, PadCache, Rows, Seeds};
 use bulkhead_primitives::{AuctionId, Party, Window};
@@ -208,8 +208,9 @@ impl Inherited {
     }
 
     /// Applies the posters' changes to their terms. This is heavy work, unless every run is its load's last.
-    pub fn amend(
+    pub async fn amend(
         mut self,
+        host: &Host,
         counted: &Counted,
         overdrawn: BTreeSet<Party>,
         schema: &InputSchema,
@@ -222,7 +223,11 @@ impl Inherited {
         let mut changes = Changes::new(overdrawn);
         if listed.runs.iter().any(|run| !run.is_last) {
             let may_rest = engine.resting_inputs();
-            counted.visit(|fragment| changes.add(fragment, listed, schema, &may_rest))?;
+            counted
+                .visit(host, |fragment| {
+                    changes.add(fragment, listed, schema, &may_rest)
+                })
+                .await?;
         }
         let spent = terms.amend(listed, changes).into_iter();
         self.record.run_ends = spent.map(|it| (it, RunEnd::TermsSpent)).collect();

@@ -514,11 +514,16 @@ async fn evaluate(
         let counted = counted.clone();
         let schema = live.rule.program.form.clone();
         let engine = engine.clone();
-        move || loads.amend(&counted, overdrawn, &schema, &engine)
+        let host = host.clone();
+        async move {
+            loads
+                .amend(&host, &counted, overdrawn, &schema, &engine)
+                .await
+        }
     };
     let mut left_over = Some(LeftOver {
         dormant: dormant.unwrap_or_default(),
-        terms: host.compute(amend),
+        terms: host.spawn_heavy(amend),
         serial: circuits.serial,
     });
     let salt = ShardSalt::of(&agreed.seals);
@@ -538,8 +543,9 @@ async fn evaluate(
     // first that is left.
     let mut unstarted = streams.into_iter().zip(lots).enumerate().map(start);
     let mut tasks: VecDeque<_> = unstarted.by_ref().take(at_once).collect();
-    let participation = host.compute(move || {
-        let mut participation = counted.participation()?;
+    let own_host = host.clone();
+    let participation = host.spawn_heavy(async move {
+        let mut participation = counted.participation(&own_host).await?;
         if let Some(earlier) = stage_before.filter(|_| salt.is_salted()) {
             participation = participation.after(&earlier.result_index.results.participation);
         }

@@ -21,7 +21,7 @@ use crate::{
     wire::{Manifest, StreamId},
 };
 use bulkhead_engine::{Auction, Batch, Bids};
-use bulkhead_host::{DiskError, Spool};
+use bulkhead_host::{DiskError, Host, Spool};
 use bulkhead_mpc_core::{PadCache, PadStart, Rows};
 use bulkhead_primitives::{AuctionId, Party, Window};
 use bulkhead_protocol::{
@@ -464,9 +464,15 @@ fn has_any(numbers: &[u32], range: &RangeInclusive<u32>) -> bool {
 }
 
 impl Counted {
-    /// This is heavy work.
-    pub fn visit(&self, mut visit: impl FnMut(&Fragment)) -> Result<(), DiskError> {
+    /// This is heavy work, which nothing waits for until the streams have ended. So it lets them go first
+    /// after each page.
+    pub async fn visit(
+        &self,
+        host: &Host,
+        mut visit: impl FnMut(&Fragment),
+    ) -> Result<(), DiskError> {
         for taken in self.pages.iter() {
+            host.yield_now().await;
             for (index, fragment) in (taken.first..).zip(taken.page.fragments()?) {
                 if self.counts[index] && !fragment.is_overdrawn {
                     visit(&fragment);
@@ -477,13 +483,14 @@ impl Counted {
     }
 
     /// This is heavy work.
-    pub fn participation(&self) -> Result<Participation, DiskError> {
+    pub async fn participation(&self, host: &Host) -> Result<Participation, DiskError> {
         let mut builder = ParticipationBuilder::default();
-        self.visit(|fragment| {
+        self.visit(host, |fragment| {
             let auctions = fragment.rows.iter().map(|row| row.bid.auction);
             let is_shown = |auction: &AuctionId| self.bars.of(*auction).shows_to(fragment.party);
             builder.add(fragment.party, auctions.filter(is_shown));
-        })?;
+        })
+        .await?;
         Ok(builder.finish())
     }
 }

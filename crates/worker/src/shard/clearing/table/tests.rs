@@ -4,6 +4,7 @@ use bulkhead_intake::KeptSheet;
 use bulkhead_mpc_core::Seeds;
 use bulkhead_primitives::{Committee, Digest};
 use bulkhead_protocol::{fixtures::*, sheet::CheckedSheet};
+use bulkhead_simulator::Simulation;
 
 #[test]
 fn batches_depend_on_the_agreed_set_alone() {
@@ -68,8 +69,11 @@ fn batches_depend_on_the_agreed_set_alone() {
             left_out,
         };
         let table = table.settle(&[manifest]).unwrap();
+        let counted = table.counted();
+        let participation =
+            Simulation::new(0).run(async move |world| counted.participation(&world.host()).await);
         assert_eq!(
-            table.counted().participation().unwrap().0,
+            participation.unwrap().0,
             [
                 (party(0), vec![0, 3]),
                 (party(1), vec![0]),
