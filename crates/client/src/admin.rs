@@ -252,6 +252,7 @@ impl Admin {
         let mut serial = 0;
         if let Change::Reschedule { deployment, .. }
         | Change::Limit { deployment, .. }
+        | Change::Expect { deployment, .. }
         | Change::Reshard { deployment, .. } = change
         {
             let next = |status: &Status| {

@@ -61,6 +61,7 @@ impl Room<'_> {
             Change::Revoke { .. }
             | Change::Reschedule { .. }
             | Change::Retire { .. }
+            | Change::Expect { .. }
             | Change::Offer { .. }
             | Change::Roster(_)
             | Change::SwitchCircuits { .. }
@@ -160,6 +161,7 @@ impl Room<'_> {
                 Change::Revoke { .. }
                 | Change::Reschedule { .. }
                 | Change::Retire { .. }
+                | Change::Expect { .. }
                 | Change::Offer { .. }
                 | Change::Roster(_)
                 | Change::SwitchCircuits { .. }

@@ -51,6 +51,8 @@ pub struct Run {
     pub venue: Venue,
     pub window: Option<Duration>,
     pub singly: bool,
+    /// See [`Play::expected_bids`].
+    pub expected_bids: Option<u32>,
     /// See [`Play::chooses_versions`].
     pub chooses_versions: bool,
     /// See [`Play::follows_by`].
@@ -341,6 +343,7 @@ impl Run {
             engine: self.engine.clone(),
             window: self.window,
             singly: self.singly,
+            expected_bids: self.expected_bids,
             chooses_versions: self.chooses_versions,
             follows_by: self.follows_by.clone(),
             posted: self.posted,

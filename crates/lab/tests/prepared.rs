@@ -9,7 +9,11 @@ use bulkhead_lab::{
     simulate::{LANE, Scenario, stage},
 };
 use bulkhead_mpc_net::wire::MpcMessage;
+use bulkhead_primitives::Instant;
+use bulkhead_protocol::motion::Change;
 use bulkhead_workload::Arbitrary;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
 
 const APART: Network = Network {
     round_trip_micros: 60_000,
@@ -91,4 +95,58 @@ fn operators_with_empty_pools_take_the_same_circuits_as_the_rest() {
         .push(Box::new(|| Box::new(EmptyPools::of_first(2))));
     let staged = stage(2, scenario, async |_| {}).unwrap();
     assert!(staged.took("joint-pool-dry") > 0);
+}
+
+/// Notes when any operator first sends products, and when any first sends a vector.
+struct Firsts(Arc<Mutex<[Option<Instant>; 2]>>);
+
+impl Meddler for Firsts {
+    fn outgoing(
+        &mut self,
+        insider: &mut Insider,
+        _: &TappedLink,
+        message: Message,
+    ) -> Vec<Message> {
+        let kind = match message {
+            Message::Mpc(_, MpcMessage::Block { .. }) => 0,
+            Message::Mpc(_, MpcMessage::Vector { .. }) => 1,
+            _ => return vec![message],
+        };
+        self.0.lock()[kind].get_or_insert(insider.host.now());
+        vec![message]
+    }
+}
+
+#[test]
+fn a_first_round_whose_size_is_expected_is_prepared_before_any_bid_comes() {
+    let head_start = |expected_bids: Option<u32>| {
+        let mut scenario = scenario();
+        let exchange = scenario.exchange_mut();
+        exchange.period = Duration::from_secs(20);
+        let late_ms = exchange.workload.window_ms[0] / 10 * 9;
+        exchange
+            .workload
+            .rows
+            .iter_mut()
+            .for_each(|row| row.at_ms = late_ms);
+        let firsts = Arc::<Mutex<_>>::default();
+        let noted = firsts.clone();
+        scenario
+            .meddlers
+            .push(Box::new(move || Box::new(Firsts(noted.clone()))));
+        let staged = stage(3, scenario, async |cluster| {
+            let Some(bids) = expected_bids else { return };
+            let deployment = cluster.admin.deployment("staged-0").await;
+            let change = Change::Expect { deployment, bids };
+            cluster.admin.change(change).await.unwrap();
+        });
+        assert_eq!(staged.unwrap().took("joint-pool-dry"), 0);
+        let [products, vector] = firsts.lock().map(Option::unwrap);
+        vector.since(products)
+    };
+    let [without, with] = [None, Some(4)].map(head_start);
+    assert!(
+        with > without + Duration::from_secs(5),
+        "{with:?} against {without:?}"
+    );
 }

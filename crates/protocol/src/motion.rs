@@ -55,6 +55,7 @@ impl Serials {
             Change::Limit { .. }
             | Change::Reshard { .. }
             | Change::Succeed(_)
+            | Change::Expect { .. }
             | Change::Offer { .. } => self.limits,
             _ => 0,
         }
@@ -193,6 +194,12 @@ pub enum Change {
         key: PublicKey,
         is_named: bool,
     },
+    /// Says how many bids a mean auction is expected to get, so that workers with no earlier round to go
+    /// by can prepare in time. Zero says nothing. It limits nobody, and decides no result.
+    Expect {
+        deployment: DeploymentId,
+        bids: u32,
+    },
 }
 
 /// A rule's new version, and what changes with it.
@@ -229,6 +236,7 @@ impl Change {
             Self::Revoke { .. }
             | Self::Offer { .. }
             | Self::Retire { .. }
+            | Self::Expect { .. }
             | Self::Roster(_)
             | Self::SwitchCircuits { .. }
             | Self::Auditor { .. }
@@ -265,6 +273,7 @@ impl Change {
             | Self::Reschedule { deployment, .. }
             | Self::Registrar { deployment, .. }
             | Self::Retire { deployment }
+            | Self::Expect { deployment, .. }
             | Self::Offer { deployment, .. }
             | Self::Reshard { deployment, .. }
             | Self::SwitchCircuits { deployment, .. }

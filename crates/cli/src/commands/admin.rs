@@ -19,7 +19,7 @@ pub(crate) use limits::admit_with_defaults;
 use super::status::describe_circuits;
 use crate::{
     access::{self, Access},
-    deployment::Compilation,
+    deployment::{Compilation, Expectation},
     network::{Check, IfUndeclared},
     rule::Selection,
     values::seconds,
@@ -82,6 +82,18 @@ enum Action {
         compilation: Compilation,
         #[command(flatten)]
         check: Check,
+        #[command(flatten)]
+        expectation: Expectation,
+    },
+    /// Say how many bids a mean auction is expected to get
+    ///
+    /// Workers prepare for that many as soon as a round is listed. Without it they go by the last round, and
+    /// in a first one by the bids as they come. It limits nobody.
+    Expect {
+        /// The name under which the program is deployed
+        deployment: String,
+        /// 0 takes it back
+        bids: u32,
     },
     /// Admit bidders by their bare keys, without accounts
     ///
@@ -320,7 +332,19 @@ impl AdminSession {
                 clock,
                 compilation,
                 check,
-            } => self.deploy(&file, name, &clock, compilation, check).await,
+                expectation,
+            } => {
+                let (deployment, mut done) =
+                    self.deploy(&file, name, &clock, compilation, check).await?;
+                if let Some(bids) = expectation.expect_bids {
+                    done = format!("{done}; {}", self.expect(&deployment, bids).await?);
+                }
+                Ok(done)
+            }
+            Action::Expect { deployment, bids } => {
+                let (deployment, _) = self.find(&deployment).await?;
+                self.expect(&deployment, bids).await
+            }
             Action::Admit {
                 deployment,
                 bidders,
@@ -390,7 +414,7 @@ impl AdminSession {
         clock: &Clock,
         mut compilation: Compilation,
         check: Check,
-    ) -> Result<String> {
+    ) -> Result<(Deployment, String)> {
         let selection = &mut compilation.selection;
         check
             .settle(&self.host, &self.admin, selection, IfUndeclared::Refuse)
@@ -423,7 +447,23 @@ impl AdminSession {
         if deployment.schedules != schedule.into() {
             done += "; its schedule has been changed since, and stays as it is";
         }
-        Ok(done)
+        Ok((deployment, done))
+    }
+
+    async fn expect(&self, deployment: &Deployment, bids: u32) -> Result<String> {
+        // An administrator who comes after the others must not start another motion.
+        let mut expected = deployment.expected_bids;
+        if expected != bids {
+            let change = Change::Expect {
+                deployment: deployment.id,
+                bids,
+            };
+            expected = self.enact(deployment, change).await?.expected_bids;
+        }
+        let name = deployment.name();
+        Ok(format!(
+            "`{name}` expects {expected} bids in a mean auction"
+        ))
     }
 
     async fn revoke(&self, deployment: &str, name: &str) -> Result<String> {

@@ -1,7 +1,7 @@
 use super::run::{Habits, warn_of_turns};
 use crate::{
     access,
-    deployment::Compilation,
+    deployment::{Compilation, Expectation},
     files,
     network::{Check, IfUndeclared},
     values::seconds,
@@ -85,6 +85,8 @@ pub struct Arguments {
     // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     singly: bool,
+    #[command(flatten)]
+    expectation: Expectation,
     #[command(flatten)]
     habits: Habits,
     /// Have each auction posted by its shipper in the round before, and not listed by the
@@ -223,6 +225,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         engine: rule.engine,
         window: Some(arguments.window),
         singly: arguments.singly,
+        expected_bids: arguments.expectation.expect_bids,
         chooses_versions: arguments.habits.choose_versions,
         follows_by,
         posted: arguments.posted,

@@ -1,6 +1,6 @@
 use crate::{
     access,
-    deployment::{Compilation, Rule},
+    deployment::{Compilation, Expectation, Rule},
     files,
     network::{Check, IfUndeclared},
     tables,
@@ -77,6 +77,8 @@ pub struct Options {
     // a pause of 2 s. Turn it on to stress the intake (journal 63).
     #[arg(long)]
     pub singly: bool,
+    #[command(flatten)]
+    pub expectation: Expectation,
     #[command(flatten)]
     pub habits: Habits,
     /// Have each auction posted by its party in the round before, and not listed by the
@@ -236,6 +238,7 @@ impl Options {
             venue,
             window: self.window,
             singly: self.singly,
+            expected_bids: self.expectation.expect_bids,
             chooses_versions: self.habits.choose_versions,
             follows_by: self.habits.follows_by(rule.interface())?,
             posted: self.posted,

@@ -128,6 +128,7 @@ fn run_on_cluster(
         },
         window: None,
         singly: false,
+        expected_bids: None,
         chooses_versions: false,
         follows_by: None,
         posted: false,

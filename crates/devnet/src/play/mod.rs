@@ -65,6 +65,8 @@ pub struct Play {
     pub window: Option<Duration>,
     /// Sends each bid as a sheet of its own.
     pub singly: bool,
+    /// What the administrators say that a mean auction will get.
+    pub expected_bids: Option<u32>,
     /// Has each client choose its versions, as an agent does. The script's then give only the order.
     pub chooses_versions: bool,
     /// A parameter's words. Each party follows only the values that its own auctions have there,

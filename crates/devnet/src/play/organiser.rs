@@ -53,7 +53,13 @@ impl Play {
                 schedule: Schedule::BY_HAND,
             })
             .await?;
-        Ok(self.admin.deployment(&self.program.name).await)
+        let deployment = self.admin.deployment(&self.program.name).await;
+        if let Some(bids) = self.expected_bids {
+            self.admin
+                .change(Change::Expect { deployment, bids })
+                .await?;
+        }
+        Ok(deployment)
     }
 
     fn program_without_limits(&self, script: &dyn Script) -> Program {

@@ -298,6 +298,7 @@ impl Job {
             engine,
             window: job.window,
             singly: job.singly,
+            expected_bids: None,
             chooses_versions: job.chooses_versions,
             follows_by: job.follows_by.clone(),
             posted: job.posted,

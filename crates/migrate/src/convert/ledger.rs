@@ -106,6 +106,7 @@ fn deployment(mut old: old::ledger::Deployment, registered: &Registered) -> impl
         refounded,
     } = old;
     let program = program(&old_program);
+    let no_expected_bids = 0u32;
     let versions = (RulePlan::new(&program), NONE, None::<()>, NONE);
     let admissions = members(&admissions, &registered[id as usize]);
     let registrar = (
@@ -122,7 +123,7 @@ fn deployment(mut old: old::ledger::Deployment, registered: &Registered) -> impl
     let seals = BTreeMap::from_iter(seals.map(|(shard, it)| (shard, each(it, signed_seal))));
     (
         (id, program, versions, (schedule, NONE), serials, circuits),
-        (auction_bids_max, moves, shard_plan),
+        (auction_bids_max, no_expected_bids, moves, shard_plan),
         (
             capacity,
             former_capacities,

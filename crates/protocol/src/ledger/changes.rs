@@ -123,7 +123,9 @@ impl Ledger {
             } => self
                 .known(*deployment)?
                 .allows_resharding(*shards, *capacity),
-            Change::Retire { deployment } => self.known(*deployment).map(drop),
+            Change::Retire { deployment } | Change::Expect { deployment, .. } => {
+                self.known(*deployment).map(drop)
+            }
             Change::Offer { deployment, .. } => self.known(*deployment)?.allows_offer(),
             Change::Succeed(succession) => self
                 .known(succession.deployment)?
@@ -187,6 +189,7 @@ pub(super) fn enact_change(deployments: &mut Vec<Deployment>, change: &Change, e
             shards,
             capacity,
         } => deployments[*deployment as usize].reshard(*shards, *capacity),
+        Change::Expect { deployment, bids } => deployments[*deployment as usize].expect(*bids),
         Change::Retire { deployment } => deployments[*deployment as usize].retire(),
         Change::MoveCircuits {
             deployment,

@@ -61,6 +61,8 @@ pub struct Deployment {
     pub(super) serials: Serials,
     circuits: CircuitsByRound,
     auction_bids_max: u64,
+    /// See [`Change::Expect`](crate::motion::Change::Expect).
+    pub expected_bids: u32,
     moves: Moves,
     pub(super) shard_plan: ShardPlan,
     pub(super) capacity: Capacity,
@@ -121,6 +123,7 @@ impl Deployment {
             former_capacities: BTreeMap::new(),
             circuits: CircuitsByRound::new(program.first_circuits),
             auction_bids_max: program.max_auction_bids.unwrap_or(u64::MAX),
+            expected_bids: 0,
             admissions: Members::new(program.shards),
             versions: Versions::new(&program),
             program,
@@ -148,6 +151,11 @@ impl Deployment {
             networks: AllNetworks::default(),
             suspensions: Suspensions::default(),
         }
+    }
+
+    pub(super) fn expect(&mut self, bids: u32) {
+        self.expected_bids = bids;
+        self.serials.limits += 1;
     }
 
     /// Whether a log of so many entries could have left its sizes and counts as they are.

@@ -199,6 +199,7 @@ impl Site {
             engine: engine.clone(),
             window: Some(self.trial.period),
             singly: false,
+            expected_bids: None,
             chooses_versions: false,
             follows_by: None,
             clients_max: usize::MAX,

@@ -195,6 +195,7 @@ fn summary(ledger: &Ledger, change: &Change) -> String {
             schedule.period.as_secs_f64()
         ),
         Change::Retire { .. } => "retire it".into(),
+        Change::Expect { bids, .. } => format!("expect {bids} bids in a mean auction"),
         Change::Offer { program, .. } => match program {
             Some(it) => format!("offer the version {:?}, program {}", it.name, it.hash),
             None => "withdraw the offer of a new version".into(),

@@ -5,6 +5,9 @@
 //! once they pass those of that round, or the close is near. When it has all that, it adds enough for a burst that comes with no
 //! warning. So a later round makes about as much as it uses.
 //!
+//! If the administrators expect far more bids than the last round had, it prepares for those at once. It
+//! then takes no notice of the smaller sizes that the round passes through, which call for other templates.
+//!
 //! A bid that is kept waiting at the close is lost, and a triple only costs time. So nothing is made
 //! for a burst during the closing rush.
 //!
@@ -14,8 +17,9 @@ use crate::shard::{
     clearing::{Clearing, busy_streams, gathering_pause, stock, table::SampleRequest, time_left},
     window::{Lifecycle, WindowTask},
 };
-use bulkhead_engine::{Engine, RoundSize};
+use bulkhead_engine::{Engine, RoundSize, Unevenness};
 use bulkhead_host::Host;
+use bulkhead_language::interface::Input;
 use bulkhead_mpc_core::{Positions, Usage};
 use bulkhead_mpc_net::Computation;
 use bulkhead_primitives::Instant;
@@ -70,6 +74,8 @@ pub struct Demand {
     loads: BTreeMap<u64, Load>,
     /// The latest estimate for a burst, and the usual load that it was made from.
     burst: Option<(Load, Usage)>,
+    /// The same for what the administrators expect.
+    expected: Option<(Load, Usage)>,
 }
 
 impl Demand {
@@ -114,6 +120,8 @@ struct Forecast<'a> {
     /// The same of the last window that had bids.
     last_usage: Usage,
     last_bids: u64,
+    /// The bids that the administrators expect, or zero if the last window is as good a guide.
+    expected_bids: u64,
     /// In a first window with groups, what a burst on top of the bids so far would take. Such a round
     /// takes more products than the rush leaves time to make, and of other templates than its start.
     first_burst: Usage,
@@ -146,6 +154,7 @@ pub async fn fill(
             samples_taken: 0,
             last_usage: Usage::default(),
             last_bids: 0,
+            expected_bids: 0,
             first_burst: Usage::default(),
             for_crowd: Usage::default(),
         },
@@ -229,7 +238,12 @@ impl Pool<'_> {
         let mut burst = estimate_burst(live, engine, self.forecast.host).await;
         let mut wanted = demand.at_most.scaled(11, 10);
         let mut reserve = Reserve::default();
+        let mut expected = Usage::default();
         loop {
+            if let Some(usage) = self.forecast.renew_expected(engine).await {
+                wanted.cover(&usage.scaled(9, 8));
+                expected = usage;
+            }
             if self.forecast.is_stale() {
                 self.forecast.renew(engine).await;
                 // Batches differ in which gates they take, so what any sample took stays wanted.
@@ -247,9 +261,9 @@ impl Pool<'_> {
             } else {
                 &burst
             };
-            let expected_bids = last_bids.max(self.forecast.bids as usize);
-            self.want(&wanted, expected_bids, spare, burst_bids);
-            let opened_bits = self.forecast.usage.opened_bits();
+            let bids = self.forecast.bids.max(self.forecast.expected_bids);
+            self.want(&wanted, last_bids.max(bids as usize), spare, burst_bids);
+            let opened_bits = (self.forecast.usage.opened_bits()).max(expected.opened_bits());
             let room_bytes = self.clearing.bytes_before_the_close() / 16;
             reserve
                 .grow(&worker.host, opened_bits.min(room_bytes))
@@ -293,6 +307,13 @@ impl Pool<'_> {
     }
 }
 
+/// What made-up auctions take. Even ones would take other templates than a real round, for up to half of
+/// its products.
+fn estimate(engine: &Engine, stage: u8, auctions: usize, bids: &[usize]) -> Usage {
+    let mut stages = engine.estimate_with(Unevenness::Market, auctions, bids);
+    stages.swap_remove(stage.into()).usage
+}
+
 /// What either kind of burst would take. Longer lists take other templates, so this is no multiple
 /// of the usual need.
 async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usage {
@@ -317,19 +338,14 @@ async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usag
     let engine = engine.clone();
     let auctions = usual.auctions;
     let bids: Vec<_> = usual.bids.iter().map(|bids| BURST_FACTOR * bids).collect();
-    let estimate = move || {
+    let estimating = move || {
         let mut usage = Usage::default();
         for auctions in [auctions, BURST_FACTOR * auctions] {
-            usage.cover(
-                &engine
-                    .estimate(auctions, &bids)
-                    .swap_remove(stage.into())
-                    .usage,
-            );
+            usage.cover(&estimate(&engine, stage, auctions, &bids));
         }
         usage.scaled(9, 8)
     };
-    let usage = host.compute(estimate).await;
+    let usage = host.compute(estimating).await;
     live.server
         .clearing
         .demand
@@ -352,6 +368,59 @@ impl Forecast<'_> {
         self.arrivals.bids.lock().iter().sum::<usize>() as u64
     }
 
+    /// What the bids that the administrators expect would take, whenever their number has changed. They
+    /// speak of a first stage, whose lists share them evenly.
+    async fn renew_expected(&mut self, engine: &Engine) -> Option<Usage> {
+        let WindowTask { server, window, .. } = self.live;
+        let in_auction = server
+            .worker
+            .view()
+            .deployment(server.deployment)
+            .expected_bids;
+        if in_auction == 0 || window.stage > 0 {
+            return None;
+        }
+        let auctions = self.auctions();
+        let bids = u64::from(in_auction) * auctions as u64;
+        if 2 * bids <= 3 * self.last_bids || bids.abs_diff(self.expected_bids) <= bids / 8 {
+            return None;
+        }
+        self.expected_bids = bids;
+
+        let interface = engine.interface();
+        let is_list = |it: &Input| it.stage == 0 && !it.of_group && !interface.is_single(it);
+        let lists = interface.inputs.iter().filter(|it| is_list(it)).count();
+        let of_input = |it| {
+            if is_list(it) {
+                bids as usize / lists
+            } else {
+                auctions
+            }
+        };
+        let load = Load {
+            auctions,
+            bids: interface.inputs.iter().map(of_input).collect(),
+        };
+        let key = demand_key(self.live);
+        let known = server
+            .clearing
+            .demand
+            .lock()
+            .get(&key)
+            .and_then(|it| it.expected.clone());
+        if let Some((_, usage)) = known.filter(|(known, _)| known.is_close_to(&load)) {
+            return Some(usage);
+        }
+        let (engine, bids) = (engine.clone(), load.bids.clone());
+        let usage = self
+            .host
+            .compute(move || estimate(&engine, 0, auctions, &bids))
+            .await;
+        let mut demands = server.clearing.demand.lock();
+        demands.entry(key).or_default().expected = Some((load, usage.clone()));
+        Some(usage)
+    }
+
     /// Whether it is too far from the bids to be scaled to them. A few bids take far more products each
     /// than many do, since every layer takes whole groups.
     fn is_outgrown(&self) -> bool {
@@ -364,6 +433,9 @@ impl Forecast<'_> {
         // What the last window took is wanted already.
         let is_covered = bids <= self.last_bids;
         let parts = match (is_near_close, is_covered) {
+            // So is most of what the expected bids will take.
+            _ if 4 * bids < 3 * self.expected_bids => return false,
+            _ if bids < self.expected_bids => MARGIN_PARTS,
             (false, true) => return false,
             // A window that stays much smaller may call for other templates.
             (true, true) => 2,
@@ -401,14 +473,8 @@ impl Forecast<'_> {
                 let engine = engine.clone();
                 let stage = self.live.window.stage;
                 let auctions = self.auctions();
-                self.host
-                    .compute(move || {
-                        engine
-                            .estimate(auctions, &bids)
-                            .swap_remove(stage.into())
-                            .usage
-                    })
-                    .await
+                let estimating = move || estimate(&engine, stage, auctions, &bids);
+                self.host.compute(estimating).await
             }
         };
         report_traffic(self.live, &self.usage);
