@@ -2,11 +2,12 @@
 //! [versions](bulkhead_protocol::versions).
 //!
 //! That it is up and hears its peers is not enough. It must grant the range that bidders ask for, and
-//! its disk must take the grant and the sheet. Each operator judges only itself, and its heartbeats say
+//! its disk must take the grant. A sheet needs no disk until the close. Each operator judges only itself, and its heartbeats say
 //! when it last was *able*. So distance does not enter into it, and cheaters cannot speak for others.
 
 use bulkhead_primitives::{Committee, Instant};
 use bulkhead_protocol::timing;
+use std::time::Duration;
 
 /// What the driver knows of the worker's grants in this shard.
 #[derive(Debug, Clone, Copy)]
@@ -75,14 +76,15 @@ impl Ability {
         if self.reached.is_some_and(|reached| reached < start) {
             return None;
         }
-        // A sheet is booked while its commit waits, and a ledger that lags seldom lacks the very height
-        // that is asked for. So under load neither need move a close as soon as a grant that waits.
-        let lags = [self.commit_began, self.behind.map(|(_, since)| since)];
-        let lags = lags.into_iter().flatten();
-        // A lag that lasts until the close must count by then, for nobody looks afterwards.
+        // A ledger that lags seldom lacks the very height that is asked for. So under load it need not move a
+        // close as soon as a grant that waits. But a lag that lasts until the close must count by then.
         let allowed_until = close - timing::OUTAGE_AFTER;
-        let lags = lags.map(|since| allowed_until.clamp(since, since + timing::LAG_MAX));
-        let hindrances = lags.chain(sync_began);
-        Some(hindrances.fold(now, Instant::min))
+        let lag = (self.behind).map(|(_, it)| allowed_until.clamp(it, it + timing::LAG_MAX));
+        Some(lag.into_iter().chain(sync_began).fold(now, Instant::min))
+    }
+
+    /// How long the commit has taken that is under way.
+    pub fn disk_wait(&self, now: Instant) -> Duration {
+        now.since(self.commit_began.unwrap_or(now))
     }
 }

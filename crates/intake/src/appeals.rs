@@ -45,8 +45,8 @@ pub(crate) struct Appeals {
     /// The parties of those that wait, in the order in which they came.
     turns: VecDeque<Party>,
     open: BTreeMap<Party, OpenAppeal>,
-    /// The same parties but for the early ones, each with when we first asked, oldest first.
-    opened: VecDeque<(Instant, Party)>,
+    /// The same parties but for the early ones, each with the tick at which we first asked, oldest first.
+    opened: VecDeque<(u64, Party)>,
     is_rush_near: bool,
 }
 
@@ -107,9 +107,11 @@ fn calendar_of(shard: Shard, ledger: &Ledger) -> Option<Calendar> {
 }
 
 impl Appeals {
-    /// When we first asked about the oldest that has no ruling.
-    pub fn open_since(&self) -> Option<Instant> {
-        self.opened.front().map(|(since, _)| *since)
+    /// The age of the oldest that has no ruling. It goes by our ticks, which come late while we are short of
+    /// cores, as the answers then do.
+    pub fn open_for(&self, ticks: u64) -> Option<Duration> {
+        let (opened, _) = self.opened.front()?;
+        Some(timing::INTAKE_TICK * (ticks - opened) as u32)
     }
 
     fn forget_abandoned(&mut self, now: Instant, ledger: &Ledger) {
@@ -242,7 +244,7 @@ impl Intake {
             };
             appeals.open.insert(party, open);
             if !is_early {
-                appeals.opened.push_back((self.outages.now(), party));
+                appeals.opened.push_back((self.ticks, party));
             }
         }
     }

@@ -6,7 +6,8 @@ use crate::{
     outage::{Outages, Phase, Situation},
 };
 use bulkhead_primitives::{Instant, OperatorId, Time};
-use bulkhead_protocol::ledger::Ledger;
+use bulkhead_protocol::{ledger::Ledger, timing};
+use std::time::Duration;
 
 /// The close is journaled this many ticks late, so that in a normal close no ack waits for its
 /// sync.
@@ -24,6 +25,17 @@ impl Intake {
     /// To be called before [`Self::set_time`]. Until it is, the worker is taken to grant any height.
     pub fn set_granting(&mut self, granting: Granting) {
         self.outages.set_granting(granting);
+    }
+
+    /// Whether [lag](Self::note_lag) matters by now, and still does.
+    pub fn is_close_near(&self, ledger: &Ledger) -> bool {
+        self.outages.time_left() <= timing::NEAR_CLOSE && !self.is_agreed(ledger)
+    }
+
+    /// To be called before [`Self::set_time`] too: a tick has been overdue for so much longer, although the
+    /// process did not stand still.
+    pub fn note_lag(&mut self, lag: Duration) {
+        self.outages.note_lag(lag);
     }
 
     /// The earlier windows that this shard waits for have been cleared. Until then it takes bids up
@@ -90,8 +102,9 @@ impl Intake {
 
     fn probe_disk(&mut self) {
         let is_due = self.outages.is_disk_probe_due(self.ticks);
-        if is_due && !self.next_commit.has_records() && self.is_receipting() {
-            self.next_commit.write(&Record::Book(Vec::new()));
+        if is_due && self.is_receipting() {
+            let (close, left) = self.outages.rush_left();
+            self.next_commit.write(&Record::Rush { close, left });
         }
     }
 
@@ -117,7 +130,7 @@ impl Intake {
             is_closed: self.sealing.closed,
             peers_closed: self.sealing.peers_closed(ledger.roster().committee()),
             moves: self.sealing.moves,
-            appeal_open_since: self.appeals.open_since(),
+            appeal_open_for: self.appeals.open_for(self.ticks),
         };
         (&mut self.outages, situation)
     }

@@ -75,6 +75,7 @@ impl Intake {
                 copy.truncate(start as usize);
                 copy.extend(indexes);
             }
+            Record::Rush { close, left } => self.outages.recall_rush(close, left),
             Record::Closed { moves, is_by_hand } => {
                 estate.closed_after_moves = Some(moves);
                 estate.is_closed_by_hand |= is_by_hand;

@@ -1,7 +1,7 @@
 //! What counterparts send each other, and what goes into the journal.
 
 use crate::{Heartbeat, LastWord, RollCall, evidence::SharedSighting};
-use bulkhead_primitives::{OperatorId, Party, Roster, Signed, codec};
+use bulkhead_primitives::{OperatorId, Party, Roster, Signed, Time, codec};
 use bulkhead_protocol::{
     appeal::{Answer, Appeal},
     facts_appeal::{Facts, FactsAppeal},
@@ -11,7 +11,7 @@ use bulkhead_protocol::{
     sighting::{GroupSighting, SheetSighting, SightedSheet},
 };
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
+use std::{borrow::Cow, time::Duration};
 
 /// An operator starts a new book in each incarnation, so an old disk cannot make a book fork.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -163,6 +163,8 @@ pub enum Record<'a> {
     SharedSighting(Cow<'a, SharedSighting>),
     /// Its signature may be false.
     StampedSheet(Cow<'a, Sheet>),
+    /// The shard has yet to have so much of its rush before this close.
+    Rush { close: Time, left: Duration },
 }
 
 /// The items of a journal whose book is these sheets, which are named by their ids.

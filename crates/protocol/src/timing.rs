@@ -125,8 +125,12 @@ pub const OUTAGE_SUSPECTED_AFTER: Duration = Duration::from_millis(700);
 /// delays heartbeats without spacing them out. Heartbeats begin this long before the rush, so that
 /// all are in touch when it starts.
 pub const OUTAGE_AFTER: Duration = Duration::from_secs(2);
-/// A worker whose ledger is behind its peers' for longer than this, or whose sheets wait longer for its
-/// disk, counts as silent from then on. In the last [`OUTAGE_AFTER`] before the close, it does so at once.
+/// Being short of cores excuses so much of one silence at most.
+pub const HANG_AFTER: Duration = Duration::from_secs(10);
+/// The least that a move leaves bidders, to dial again and resend.
+pub const TAIL_MIN: Duration = Duration::from_secs(3);
+/// A worker whose ledger is behind its peers' for longer than this counts as silent from then on. In the last
+/// [`OUTAGE_AFTER`] before the close, it does so at once.
 pub const LAG_MAX: Duration = Duration::from_secs(2);
 /// The least that a proposed close allows for the move's way through the log.
 pub const MOVE_TIME: Duration = Duration::from_secs(1);
@@ -164,6 +168,10 @@ const _: () = assert!(
         LEAST_TIME_MAX
     ),
     "within one rush, a bidder notices an outage, dials and resends"
+);
+const _: () = assert!(
+    is_less(BACKOFF_MAX, TAIL_MIN),
+    "after a short outage, a bidder dials in time"
 );
 const _: () = assert!(
     is_less(MOVE_TIME, CLOCK_SKEW_MAX),

@@ -8,7 +8,7 @@ use crate::{
 };
 use bulkhead_host::{
     Host,
-    backend::{Backends, Pool, Scheduler, Sleep},
+    backend::{Backends, Pool, Scheduler, Sleep, Standstills},
 };
 use bulkhead_primitives::{Instant, Time};
 use futures::future::BoxFuture;
@@ -155,13 +155,13 @@ impl Machine {
     /// Runs none of the process's tasks until [`Self::resume`]. Its clock goes on.
     pub fn pause(&self) {
         if let Some(process) = self.0.process.lock().as_ref() {
-            process.pause();
+            process.pause(self.0.executor.elapsed());
         }
     }
 
     pub fn resume(&self) {
         if let Some(process) = self.0.process.lock().as_ref() {
-            process.resume();
+            process.resume(self.0.executor.elapsed());
         }
     }
 
@@ -309,6 +309,10 @@ impl Scheduler for Core {
             });
         }
         self.executor.spawn(&self.process, pool, task);
+    }
+
+    fn watch_standstills(&self) -> Arc<dyn Standstills> {
+        self.process.clone()
     }
 
     fn parallelism(&self) -> usize {

@@ -2,7 +2,8 @@
 //!
 //! A worker takes each party's sheets in order, and answers all that it has read. So a sheet without an
 //! answer is most likely in a queue, and a copy would only make that longer. It is taken for lost once the
-//! operator has answered a later one. If the operator answers none, only the latest is sent again, as a
+//! operator has answered a later one, and has had as long again as that took. A worker that puts a sheet off does
+//! so ahead of the receipts for earlier ones, so that shows nothing. If the operator answers none, only the latest is sent again, as a
 //! *probe*, whose answer then shows what is lost. This is TCP's RACK-TLP (RFC 8985). A worker says nothing of
 //! a sheet that too few of its peers have, so each probe has one sheet more than the last.
 //!
@@ -184,7 +185,9 @@ impl Resends {
         context: &Context,
     ) {
         if let Some(line) = self.lines.get_mut(&from) {
-            if let Some(sent) = line.first_sent.remove(&position) {
+            if let Some(sent) = line.first_sent.remove(&position)
+                && repeat != Repeat::WhenReady
+            {
                 self.pace.time_answer(from.1, sent, context.now);
             }
             self.change(from, context, |line, clock| {
@@ -279,9 +282,13 @@ impl Line {
         let mut earliest = Instant::NEVER;
         // A second answer to one sending shows nothing of the sheets around it.
         if self.unanswered.remove(&position) {
-            // Answers overtake each other a little, since each sheet waits for its sightings.
-            let reordering = clock.context.timeout(timing::HEDGE);
-            while let Some(&overtaken) = self.unanswered.first().filter(|it| **it < position) {
+            // Answers overtake each other, since each sheet waits for its sightings.
+            let reordering = clock.answer_time.clamp(timing::HEDGE, timing::RESEND_MAX);
+            let reordering = clock.context.timeout(reordering);
+            while let Some(&overtaken) = self.unanswered.first()
+                && overtaken < position
+                && repeat != Repeat::WhenReady
+            {
                 self.unanswered.remove(&overtaken);
                 earliest = earliest.min(self.repeat(overtaken, reordering, clock));
             }

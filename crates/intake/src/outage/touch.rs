@@ -1,45 +1,160 @@
 //! Whether we are *in touch*: whether a quorum is able to take bids, by the heartbeats and the appeals.
+//!
+//! A heartbeat may be late because its sender is short of cores, or because we are. So silence only makes us
+//! wait. The heartbeat that ends it says whether its sender was able throughout, and how far it lagged. Then
+//! only the rest of the gap counts, which is the network's.
 
-use super::{Outages, Situation};
+use super::{Outages, RushAccount, Situation};
 use bulkhead_primitives::{Instant, OperatorId};
 use bulkhead_protocol::timing;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
+
+/// A time without a gap of [`timing::OUTAGE_AFTER`].
+#[derive(Clone, Copy)]
+pub(super) struct Stretch {
+    pub since: Instant,
+    pub until: Instant,
+}
+
+impl Stretch {
+    fn is_live(&self, now: Instant) -> bool {
+        now.since(self.until) < timing::OUTAGE_AFTER
+    }
+}
+
+/// The latest stretch in which one operator was able.
+struct Able {
+    stretch: Stretch,
+    /// On its own clock. It changes when the operator has had a break.
+    since_by_its_account: Instant,
+    /// What it and we together had lagged by the end of the stretch.
+    lags: Duration,
+    /// When its disk last had kept nothing waiting either.
+    prompt_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Touch {
+    /// We are among them. We need not be of the quorum: if five others take bids, our own trouble is no outage.
+    operators: BTreeMap<OperatorId, Able>,
+    /// The latest stretch in which a quorum was able. Late heartbeats may yet extend it.
+    pub quorum: Option<Stretch>,
+    /// Ours, in all.
+    pub lag: Duration,
+}
+
+/// The latest of these moments that so many have reached.
+fn reached_by(count: usize, moments: impl Iterator<Item = Instant>) -> Option<Instant> {
+    let mut moments = Vec::from_iter(moments);
+    moments.sort_unstable();
+    moments.into_iter().nth_back(count - 1)
+}
+
+impl Touch {
+    /// A cheater gains nothing by its account, since it could as well say that it is able in every heartbeat.
+    pub fn note_able(
+        &mut self,
+        operator: OperatorId,
+        unable_for: Duration,
+        account: &RushAccount,
+        now: Instant,
+    ) {
+        let until = now - unable_for;
+        let lags = self.lag.saturating_add(account.lag);
+        let able = self.operators.entry(operator).or_insert(Able {
+            stretch: Stretch {
+                since: until,
+                until,
+            },
+            since_by_its_account: account.able_since,
+            lags,
+            prompt_at: Instant::LONG_AGO,
+        });
+        if able.since_by_its_account != account.able_since {
+            able.since_by_its_account = account.able_since;
+            able.lags = lags;
+        }
+        let excused = lags.saturating_sub(able.lags).min(timing::HANG_AFTER);
+        if until.since(able.stretch.until) >= timing::OUTAGE_AFTER + excused {
+            able.stretch.since = until;
+        }
+        able.stretch.until = able.stretch.until.max(until);
+        // While it was unable, each of us can have lagged for so long.
+        let unspent = unable_for.saturating_mul(2);
+        able.lags = able.lags.max(lags.saturating_sub(unspent));
+        able.prompt_at = able.prompt_at.max(until.min(now - account.disk_wait));
+    }
+
+    fn follow_quorum(&mut self, size: usize, now: Instant) {
+        let stretches = || self.operators.values().map(|it| it.stretch);
+        while let Some(quorum) = &mut self.quorum {
+            let adjoins = |it: &Stretch| it.since.since(quorum.until) < timing::OUTAGE_AFTER;
+            match reached_by(size, stretches().filter(adjoins).map(|it| it.until)) {
+                Some(until) if until > quorum.until => quorum.until = until,
+                _ if quorum.is_live(now) => return,
+                _ => break,
+            }
+        }
+        let until = reached_by(size, stretches().map(|it| it.until));
+        let next = until.map(|until| Stretch { since: now, until });
+        self.quorum = next.filter(|it| it.is_live(now)).or(self.quorum);
+    }
+
+    pub fn able_since(&self, operator: OperatorId) -> Instant {
+        let able = self.operators.get(&operator);
+        able.map_or(Instant::LONG_AGO, |it| it.stretch.since)
+    }
+}
 
 impl Outages {
-    pub(super) fn is_in_touch(&self, situation: Situation) -> bool {
-        !situation.is_recovering && self.was_quorum_able_within(timing::OUTAGE_AFTER, situation)
+    /// `None` while we are out of touch.
+    pub(super) fn in_touch_since(&self) -> Option<Instant> {
+        let quorum = self.touch.quorum.filter(|it| it.is_live(self.now));
+        quorum.map(|it| it.since)
     }
 
-    pub(super) fn is_outage_suspected(&self, situation: Situation) -> bool {
-        !self.was_quorum_able_within(timing::OUTAGE_SUSPECTED_AFTER, situation)
+    pub(super) fn follow_touch(&mut self, situation: Situation) {
+        if situation.is_recovering {
+            self.touch.quorum = None;
+            return;
+        }
+        if let Some(unable_for) = self.unable_for(situation) {
+            let account = RushAccount {
+                disk_wait: self.ability.disk_wait(self.now),
+                ..RushAccount::default()
+            };
+            (self.touch).note_able(situation.seat.me, unable_for, &account, self.now);
+        }
+        if self.is_appeal_overdue(timing::OUTAGE_AFTER, situation) {
+            self.touch.quorum = None;
+        } else {
+            (self.touch).follow_quorum(situation.committee().quorum(), self.now);
+        }
     }
 
-    /// We need not be of that quorum: if five others take bids, our own trouble is no outage.
-    fn was_quorum_able_within(&self, span: Duration, situation: Situation) -> bool {
-        // An answer takes a round trip. So many peers are honest and up even beside cheaters and one that is away.
-        let honest_peers = situation.committee().quorum() - 2;
-        let patience = 2 * self.round_trips.to_nearest(honest_peers);
-        // No quorum has granted since then, whatever the heartbeats say.
-        if let Some(since) = situation.appeal_open_since
-            && self.now.since(since) >= patience.max(span + self.appeal_allowance(situation))
-        {
+    /// Whether the quorum's stretch has lasted until this moment. We take that for granted if it nearly
+    /// has and their disks were prompt, for then no grant can have been kept waiting.
+    pub(super) fn has_touch_lasted(&self, moment: Instant, situation: Situation) -> bool {
+        let Some(quorum) = self.touch.quorum else {
+            return false;
+        };
+        if self.is_appeal_overdue(timing::OUTAGE_SUSPECTED_AFTER, situation) {
             return false;
         }
-        self.quorum_unable_for(situation)
-            .is_some_and(|it| it < span)
+        let prompt = self.touch.operators.values().map(|it| it.prompt_at);
+        let prompt_at = reached_by(situation.committee().quorum(), prompt).unwrap_or_default();
+        let is_near = moment.since(prompt_at.min(quorum.until)) < timing::OUTAGE_SUSPECTED_AFTER;
+        quorum.until >= moment || (is_near && quorum.is_live(self.now))
     }
 
-    /// By the heartbeats alone.
-    pub fn quorum_unable_for(&self, situation: Situation) -> Option<Duration> {
-        let own = self
-            .last_able(situation)
-            .filter(|_| !situation.is_recovering);
-        let mut moments = Vec::from_iter(self.peers_able.values().copied().chain(own));
-        moments.sort_unstable();
-        let moment = moments
-            .iter()
-            .nth_back(situation.committee().quorum() - 1)?;
-        Some(self.now.since(*moment))
+    /// Then no quorum has granted for so long, whatever the heartbeats say.
+    fn is_appeal_overdue(&self, span: Duration, situation: Situation) -> bool {
+        situation.appeal_open_for.is_some_and(|open_for| {
+            // An answer takes a round trip. So many peers are honest and up even beside cheaters and one that is away.
+            let honest_peers = situation.committee().quorum() - 2;
+            let patience = 2 * self.round_trips.to_nearest(honest_peers);
+            open_for >= patience.max(span + self.appeal_allowance(situation))
+        })
     }
 
     /// An answer to an appeal may wait for two syncs, where a heartbeat tells of one. If every operator hears
@@ -49,34 +164,32 @@ impl Outages {
         if self.clock + timing::OUTAGE_AFTER >= self.close {
             return Duration::ZERO;
         }
-        let is_recent = |moment: Instant| self.now.since(moment) < timing::OUTAGE_AFTER;
-        let will_answer = |peer: OperatorId| {
-            let echo = self.heard.get(&peer).map(|(_, last)| last.echo);
-            let able = self.peers_able.get(&peer).copied();
-            echo.is_some_and(is_recent) && able.is_some_and(is_recent)
+        let is_able = |operator: OperatorId| {
+            let able = self.touch.operators.get(&operator);
+            able.is_some_and(|it| it.stretch.is_live(self.now))
         };
-        let mut peers = situation.committee().peers(situation.seat.me);
-        if self.last_able(situation).is_some_and(is_recent) && peers.all(will_answer) {
+        let hears_us = |peer: OperatorId| {
+            let heard = self.heard.get(&peer);
+            heard.is_some_and(|(_, last)| self.now.since(last.echo) < timing::OUTAGE_AFTER)
+        };
+        let committee = situation.committee();
+        if committee.operators().all(is_able) && committee.peers(situation.seat.me).all(hears_us) {
             timing::LAG_MAX
         } else {
             Duration::ZERO
         }
     }
 
-    /// That we have closed changes nothing. We may have done so by hand, or by a schedule that has since
-    /// been put off, and bidders then still need our grants.
-    fn last_able(&self, situation: Situation) -> Option<Instant> {
-        // Once we have closed, our commits are for seals and acks, and keep their whole allowance.
+    /// As in a `Heartbeat`. That we have closed changes nothing. We may have done so by hand, or by a schedule
+    /// that has since been put off, and bidders then still need our grants.
+    pub(super) fn unable_for(&self, situation: Situation) -> Option<Duration> {
+        // Once we have closed, our ledger keeps its whole allowance.
         let time_left = if situation.is_closed {
             timing::NEAR_CLOSE
         } else {
-            self.close.since(self.clock).min(timing::NEAR_CLOSE)
+            self.time_left().min(timing::NEAR_CLOSE)
         };
-        self.ability.last_able(self.now, self.now + time_left)
-    }
-
-    /// As in a `Heartbeat`.
-    pub(super) fn unable_for(&self, situation: Situation) -> Option<Duration> {
-        Some(self.now.since(self.last_able(situation)?))
+        let last_able = self.ability.last_able(self.now, self.now + time_left)?;
+        Some(self.now.since(last_able))
     }
 }

@@ -147,6 +147,7 @@ fn two_cheaters_cannot_deny_an_outage_by_seeming_far_away_to_one_witness() {
                     close: CLOSE,
                     height: 0,
                     unable_for: Some(Duration::ZERO),
+                    account: account(),
                     outage_status,
                 };
                 // The others hear of no cheater until operator 0 has measured its round trips.
@@ -200,6 +201,7 @@ fn an_early_heartbeat_does_not_use_up_the_overtime_of_a_close_that_is_far_off() 
         close,
         height: 0,
         unable_for: Some(Duration::ZERO),
+        account: account(),
         outage_status: OutageStatus::NoOutage,
     };
     let early = (

@@ -39,6 +39,7 @@ fn run(deceived: &[usize]) -> Bench {
                     close: CLOSE,
                     height: 0,
                     unable_for: Some(Duration::ZERO),
+                    account: account(),
                     outage_status: OutageStatus::NoOutage,
                 };
                 let (from, message) = (

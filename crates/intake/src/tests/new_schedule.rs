@@ -28,7 +28,7 @@ fn an_outage_in_the_new_rush_moves_the_new_close() {
     bench.log_takes_from = Vec::new();
     let mut elapsed = Duration::ZERO;
     while !bench.nodes.iter().all(|node| node.intake.is_closed()) {
-        let is_network_up = elapsed.as_secs() % 12 >= 4;
+        let is_network_up = elapsed.as_millis() % 4_500 >= 3_000;
         tick(&mut bench, &mut elapsed, is_network_up);
     }
     assert!(elapsed > LEAD + 3 * timing::LEAST_TIME_MAX);

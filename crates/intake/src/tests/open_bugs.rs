@@ -26,6 +26,7 @@ fn delay_of_the_close(honest_fast_clocks: u8) -> Duration {
                 close: CLOSE,
                 height: 0,
                 unable_for: Some(Duration::ZERO),
+                account: account(),
                 outage_status: OutageStatus::Unconfirmed,
             });
             witness.receive(OperatorId(peer), message, &bench.ledger, &mut bench.random);

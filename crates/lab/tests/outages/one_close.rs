@@ -116,8 +116,8 @@ fn after_three_workers_of_one_shard_were_down_for_six_seconds_all_parties_have_o
     };
     let closes: Vec<Time> = told.0.lock().values().copied().collect();
     assert_eq!(closes, vec![moved.new_close(); parties]);
-    // The next round is put off too.
-    assert_eq!(staged.took("told-of-moved-close"), 2 * parties as u64);
+    // The next round keeps its close, which is still over a least time later.
+    assert_eq!(staged.took("told-of-moved-close"), parties as u64);
 }
 
 /// Half of the bidders are away from before their bids until after the move.
@@ -137,9 +137,9 @@ fn a_sheet_that_is_saved_after_the_move_in_the_shard_that_was_full_is_in_the_res
         workers.iter().for_each(Machine::pause);
         clock.at(2.0).await;
         workers.iter().for_each(Machine::resume);
-        clock.at(7.0).await;
+        clock.at(3.0).await;
         away.iter().for_each(Machine::resume);
-        clock.at(11.0).await;
+        clock.at(6.5).await;
         let facts = cluster.history.facts();
         for (id, made) in &facts.sheets {
             if is_away(made.sheet.header.party) && facts.fates.get(id) == Some(&Fate::Saved) {
@@ -193,10 +193,10 @@ fn the_shard_that_was_full_makes_triples_for_the_bids_that_come_after_the_move()
         workers.iter().for_each(Machine::pause);
         clock.at(2.0).await;
         workers.iter().for_each(Machine::resume);
-        clock.at(7.0).await;
+        clock.at(3.0).await;
         preparing.0.lock().clear();
         bidders.iter().for_each(Machine::resume);
-        clock.at(11.0).await;
+        clock.at(6.5).await;
         prepared = preparing.0.lock().clone();
     };
     let staged = stage(0, scenario, script).unwrap();

@@ -213,7 +213,6 @@ fn at_six_times_their_speed_the_workers_seldom_ask_for_a_sighting_again() {
 
 /// Bug 1463.
 #[test]
-#[should_panic(expected = "overload alone has moved the close")]
 fn no_close_moves_when_starved_workers_are_overloaded() {
     let outcome = overload(8 * SLOWER_BY, 4.0, |_| 150, async |_| {});
     assert!(
@@ -283,7 +282,6 @@ fn an_honest_party_loses_no_sheet_however_many_others_flood() {
 
 /// Finding 1463. All five that are left must be heard from.
 #[test]
-#[should_panic(expected = "starved workers have moved the close, at 640 times slower")]
 fn no_close_moves_when_a_bare_quorum_is_starved() {
     for slower_by in [8, 16, 32].map(|times| times * SLOWER_BY) {
         let outcome = overload(

@@ -10,7 +10,7 @@
 //! however many bidders send new sheets, and heartbeats, seals, acks and appeals wait behind no sheets.
 //! Bidders' signatures get the time that is left, and at least a share unless the close is upon us.
 
-use super::{batch_size::BatchSize, stopwatch::Stopwatch};
+use super::{batch_size::BatchSize, lag::LagMeter, stopwatch::Stopwatch};
 use crate::{
     Error,
     gateway::{Account, Room, Submission},
@@ -224,6 +224,8 @@ struct IntakeDriver {
     drain: Drain,
     crowded_until: Instant,
     stopwatch: Stopwatch,
+    /// Only near a close.
+    lag_meter: Option<LagMeter>,
     /// Those whose latest records wait for the next commit.
     estates: Vec<(Estate, oneshot::Sender<Estate>)>,
     handed_over: usize,
@@ -286,21 +288,21 @@ pub async fn run(
         };
         tokio::select! {
             biased;
-            _ = worker.view_after(&driver.view) => driver.look_at_ledger(),
+            _ = worker.view_after(&driver.view) => driver.look_around(&tick),
             synced = synced => {
                 let (journal, commit) = synced?;
                 journal_state = JournalState::Idle(journal);
                 driver.intake.committed(commit, &driver.view.ledger);
             }
             () = &mut tick.alarm => {
+                driver.look_around(&tick);
                 tick = Tick::next(&worker.host, pace);
-                driver.look_at_ledger();
                 driver.tick();
             }
             first = events.recv() => {
                 // The clock is read after the sheets were. Otherwise a process that has stood still
                 // would sight sheets that came after the close.
-                driver.look_at_ledger();
+                driver.look_around(&tick);
                 if matches!(first, IntakeEvent::Batch) && worker.host.now() >= tick.due {
                     tick = Tick::next(&worker.host, pace);
                     driver.tick();
@@ -357,6 +359,7 @@ impl IntakeDriver {
             drain: Drain::Idle,
             crowded_until: Instant::LONG_AGO,
             stopwatch: Stopwatch::default(),
+            lag_meter: None,
             estates: Vec::new(),
             handed_over: 0,
             closed: false,
@@ -364,12 +367,20 @@ impl IntakeDriver {
         })
     }
 
-    fn look_at_ledger(&mut self) {
+    /// At the ledger and the clocks.
+    fn look_around(&mut self, tick: &Tick) {
         let before = std::mem::replace(&mut self.view, self.live.server.worker.view());
         let host = &self.live.server.worker.host;
         self.intake.set_granting(self.live.server.granting());
+        let now = host.now();
+        if self.intake.is_close_near(&self.view.ledger) {
+            let meter = self.lag_meter.get_or_insert_with(|| LagMeter::start(host));
+            (self.intake).note_lag(meter.read(now, tick.due + 2 * TICK_SLACK));
+        } else {
+            self.lag_meter = None;
+        }
         self.intake
-            .set_time(host.now(), host.wall_clock(), &self.view.ledger);
+            .set_time(now, host.wall_clock(), &self.view.ledger);
         if let Some(leases) = self.live.server.intake.leases.take(self.live.window) {
             self.intake.renew(leases);
         }

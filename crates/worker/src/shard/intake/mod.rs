@@ -6,6 +6,7 @@ mod batch_size;
 pub mod driver;
 pub mod grant_journal;
 pub mod grant_recovery;
+mod lag;
 mod leases;
 pub mod loads;
 pub mod role;

@@ -1,0 +1,98 @@
+//! How much of its rush a shard has had, and so how much a move must give it.
+//!
+//! A move gives back what the outage took. Bidders must also find the workers again and resend, so it leaves
+//! at least a *tail*. That grows with the outage, as their pauses do.
+//!
+//! Our own reckoning may be too generous, if we were away for longer than the rest. So we go by that of t + 1
+//! peers if it is less. One of them is honest, so cheaters cannot shorten the time.
+
+use super::{Outages, Situation};
+use bulkhead_primitives::{Instant, Time};
+use bulkhead_protocol::timing;
+use std::time::Duration;
+
+/// The rush before the present close.
+#[derive(Default)]
+pub(super) struct Rush {
+    /// A least time, or less after a move.
+    length: Duration,
+    /// So much of it we have not seen a quorum take bids in.
+    left: Duration,
+    counted_until: Instant,
+    /// A close, and what an earlier process had left of its rush.
+    recalled: Option<(Time, Duration)>,
+}
+
+impl Outages {
+    pub fn rush_left(&self) -> (Time, Duration) {
+        (self.close, self.rush.left)
+    }
+
+    /// What [`Self::rush_left`] gave in an earlier process.
+    pub fn recall_rush(&mut self, close: Time, left: Duration) {
+        self.rush.recalled = Some((close, left));
+    }
+
+    /// When the close comes or came, by our own clock.
+    pub(super) fn close_instant(&self) -> Instant {
+        self.now + self.time_left() - self.clock.since(self.close)
+    }
+
+    /// Whether a state that began then, or else begins now, covers the rush.
+    pub(super) fn covers_rush(&self, since: Option<Instant>) -> bool {
+        let began = self.clock - self.now.since(since.unwrap_or(self.now));
+        began + self.rush.length <= self.close
+    }
+
+    /// For a close that has just changed.
+    pub(super) fn begin_rush(&mut self, owed: Duration) {
+        // Peers may have been a moment later than we to get in touch.
+        let room = self.time_left().saturating_sub(timing::MOVE_TIME);
+        self.rush.length = owed.max(room).min(self.least_time);
+        self.rush.left = self.rush.length;
+        self.rush.counted_until = self.now;
+    }
+
+    pub(super) fn count_rush(&mut self, situation: Situation) {
+        let close = self.close_instant();
+        let rush = &mut self.rush;
+        if let Some((_, left)) = rush.recalled.take_if(|(of, _)| *of == self.close) {
+            rush.left = rush.left.min(left);
+        }
+        let (Some(quorum), Some(ready_since)) = (self.touch.quorum, self.ready_since) else {
+            return;
+        };
+        let from = (quorum.since.max(ready_since))
+            .max(rush.counted_until)
+            .max(close - rush.length);
+        let appealed = self.now - situation.appeal_open_for.unwrap_or_default();
+        let until = quorum.until.min(appealed).min(close);
+        if until > from {
+            rush.left = rush.left.saturating_sub(until.since(from));
+            rush.counted_until = until;
+        }
+    }
+
+    /// For how long the shard must take bids from now on.
+    pub(super) fn owed(&self, situation: Situation) -> Duration {
+        if self.is_proposal_bare {
+            return self.least_time;
+        }
+        let overrun = (self.steady_since().unwrap_or(self.now)).since(self.close_instant());
+        let own = self.rush.left.max(timing::TAIL_MIN + overrun / 2);
+        let answers = self.heard.values().map(|(_, last)| last);
+        let answers = answers.filter(|it| self.is_fresh_answer(it));
+        let mut claims = Vec::from_iter(answers.map(|it| it.account.owed));
+        claims.sort_unstable();
+        let vouched = claims.get(situation.committee().faults()).copied();
+        let owed = own.min(vouched.unwrap_or(own));
+        (owed.max(timing::TAIL_MIN).max(self.time_left())).min(self.least_time)
+    }
+
+    /// The least of that which makes another move needless. Only the tail has time to spare.
+    pub(super) fn needed(&self, situation: Situation) -> Duration {
+        let owed = self.owed(situation);
+        let unspared = owed.min(self.rush.left);
+        unspared.max(owed.saturating_sub(timing::MOVE_TIME))
+    }
+}
