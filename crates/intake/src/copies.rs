@@ -16,6 +16,7 @@ use crate::{
     evidence::EvidenceReader,
     messages::Record,
     quota::{Allowance, Usage},
+    retry::Retry,
     store::{Indexes, Store},
 };
 use bulkhead_host::DiskError;
@@ -119,35 +120,6 @@ struct Peer {
     repeated_bytes: u64,
     /// The length of the book that it kept in the incarnation before this one.
     previous_incarnation: Option<(BookName, usize)>,
-}
-
-/// Keeps one request in flight. One that is idle asks at once.
-#[derive(Default)]
-enum Retry {
-    #[default]
-    Idle,
-    InFlight {
-        repeat_at_tick: u64,
-    },
-}
-
-impl Retry {
-    fn is_unanswered(&self) -> bool {
-        matches!(self, Self::InFlight { .. })
-    }
-
-    /// Whether to ask now. If so, the request counts as sent.
-    fn is_due(&mut self, ticks: u64) -> bool {
-        if let Self::InFlight { repeat_at_tick } = *self
-            && ticks < repeat_at_tick
-        {
-            return false;
-        }
-        *self = Self::InFlight {
-            repeat_at_tick: ticks + RETRY_TICKS,
-        };
-        true
-    }
 }
 
 /// Adds what a page has beyond the end of a list, up to a limit. Returns whether that was anything.
@@ -573,9 +545,7 @@ impl Intake {
             } else if list.len() == target.sheets as usize {
                 // Even an honest holder's pages may have been of a book whose seal a move has deleted.
                 list.clear();
-                *retry = Retry::InFlight {
-                    repeat_at_tick: self.ticks + RETRY_TICKS,
-                };
+                *retry = Retry::sent_at(self.ticks);
             }
         }
     }
@@ -716,6 +686,8 @@ impl Intake {
     pub(crate) fn complete_copies(&mut self, ledger: &Ledger) {
         self.catch_up_copies(ledger);
         let is_urgent = self.sealing.closed || self.recovery.is_some();
+        // Whatever we lack is most likely among those.
+        let has_sheets_waiting = self.awaits_offers() && self.recovery.is_none();
         let everyone = self.peers(ledger);
         let Copies {
             books,
@@ -730,6 +702,9 @@ impl Intake {
             if copy.ids.len() < limit && copy.page_retry.is_due(self.ticks) {
                 let start = copy.ids.len() as u32;
                 requests.push((book.author, IntakeMessage::WantPage { book, start }));
+            }
+            if has_sheets_waiting {
+                continue;
             }
             let is_wanted = |id: &Stamp| {
                 self.store.sighted_index(id).is_none()

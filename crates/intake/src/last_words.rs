@@ -10,14 +10,17 @@
 //!
 //! Cheaters cannot hold a seal up. Of 2t honest peers, either t sight a sheet or t + 1 deny it.
 
-use crate::{Intake, IntakeMessage, RETRY_TICKS, hashing::KeyedMap, sightings::ASKED_SHEETS_MAX};
+use crate::{Intake, IntakeMessage, hashing::KeyedMap, retry::Retry, sightings::ASKED_SHEETS_MAX};
 use bulkhead_primitives::{OperatorId, Signature};
 use bulkhead_protocol::{incarnation::Incarnation, ledger::Ledger, sheet::Stamp};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How many requests one peer is sent at a time.
-const REQUESTS_MAX: usize = 16;
+const REQUESTS_MAX: usize = 4;
+/// A request that has had no answer is more often waiting at a busy peer than lost. So a repeat names only so
+/// many sheets, and the answer to those starts the rest.
+const REPEATED_SHEETS_MAX: usize = 64;
 
 /// "I have closed, and sight no more sheets unless the close moves."
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +60,9 @@ struct Heard {
     sightings: Checksum,
     /// We have had, and kept, every sighting that it covers.
     is_whole: bool,
-    ask_at_tick: u64,
+    /// The last sheet that we have asked it about.
+    asked: Option<u32>,
+    retry: Retry,
 }
 
 impl LastWords {
@@ -156,19 +161,33 @@ impl Intake {
             return;
         }
         for peer in self.peers(ledger) {
-            let Some(heard) = self.sealing.last_words.heard.get_mut(&peer) else {
+            let heard = self.sealing.last_words.heard.get(&peer);
+            let Some(&Heard {
+                asked, mut retry, ..
+            }) = heard.filter(|it| !it.is_whole)
+            else {
                 continue;
             };
-            if heard.is_whole || self.ticks < heard.ask_at_tick {
+            let is_open = |index: &u32| {
+                self.store.evidence(*index).wants(peer) && !self.has_denied(peer, *index)
+            };
+            if asked.is_some_and(|it| !is_open(&it)) {
+                retry = Retry::Idle;
+            }
+            let count = if retry.is_unanswered() {
+                REPEATED_SHEETS_MAX
+            } else {
+                REQUESTS_MAX * ASKED_SHEETS_MAX
+            };
+            if !retry.is_due(self.ticks) {
                 continue;
             }
-            heard.ask_at_tick = self.ticks + RETRY_TICKS;
-            let is_open = |index: &&u32| {
-                self.store.evidence(**index).wants(peer) && !self.has_denied(peer, **index)
-            };
-            let open = awaited.iter().rev().filter(is_open);
-            let asked = open.take(REQUESTS_MAX * ASKED_SHEETS_MAX);
-            let stamps = Vec::from_iter(asked.map(|index| self.store.stamp(*index)));
+            let open = Vec::from_iter(awaited.iter().rev().copied().filter(is_open).take(count));
+            self.sealing.last_words.heard.entry(peer).and_modify(|it| {
+                it.asked = open.last().copied();
+                it.retry = retry;
+            });
+            let stamps = Vec::from_iter(open.iter().map(|index| self.store.stamp(*index)));
             for stamps in stamps.chunks(ASKED_SHEETS_MAX) {
                 tracing::info!(path = "denials-wanted", %peer, "we lack sightings that a last word covers");
                 self.send(peer, IntakeMessage::WantSightings(stamps.to_vec()));
