@@ -20,6 +20,7 @@ use bulkhead_protocol::{
 use std::{
     cell::LazyCell,
     collections::{BTreeMap, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -45,8 +46,12 @@ pub(crate) struct Appeals {
     /// The parties of those that wait, in the order in which they came.
     turns: VecDeque<Party>,
     open: BTreeMap<Party, OpenAppeal>,
-    /// The same parties but for the early ones, each with the tick at which we first asked, oldest first.
-    opened: VecDeque<(u64, Party)>,
+    /// The same parties but for the early ones, each with the `clock` at which we first asked, oldest first.
+    opened: VecDeque<(Duration, Party)>,
+    /// It goes by our ticks, which come late while we are short of cores, and stands while answers wait for us.
+    clock: Duration,
+    /// Whether the driver has said since the last tick that they do.
+    are_answers_waiting: bool,
     is_rush_near: bool,
 }
 
@@ -107,11 +112,10 @@ fn calendar_of(shard: Shard, ledger: &Ledger) -> Option<Calendar> {
 }
 
 impl Appeals {
-    /// The age of the oldest that has no ruling. It goes by our ticks, which come late while we are short of
-    /// cores, as the answers then do.
-    pub fn open_for(&self, ticks: u64) -> Option<Duration> {
+    /// The age of the oldest that has no ruling.
+    pub fn open_for(&self) -> Option<Duration> {
         let (opened, _) = self.opened.front()?;
-        Some(timing::INTAKE_TICK * (ticks - opened) as u32)
+        Some(self.clock - *opened)
     }
 
     fn forget_abandoned(&mut self, now: Instant, ledger: &Ledger) {
@@ -173,12 +177,23 @@ impl Intake {
         !self.sealing.closed && !self.outages.time_left().is_zero()
     }
 
+    /// Says, before a tick, that the driver has yet to hand over answers of t + 1 peers. Cheaters alone cannot
+    /// bring that about.
+    pub fn note_answers_waiting(&mut self) {
+        self.appeals.are_answers_waiting = true;
+    }
+
     pub(crate) fn tick_appeals(&mut self, ledger: &Ledger) {
         if self.sealing.closed {
             self.appeals = Appeals::default();
         }
         self.appeals.follow_rush(self.outages.is_rush_near());
         self.appeals.forget_abandoned(self.outages.now(), ledger);
+        // Questions would only add to those.
+        if mem::take(&mut self.appeals.are_answers_waiting) {
+            return;
+        }
+        self.appeals.clock += timing::INTAKE_TICK;
         if self.takes_appeals() {
             self.open_appeals(ledger);
         }
@@ -244,7 +259,7 @@ impl Intake {
             };
             appeals.open.insert(party, open);
             if !is_early {
-                appeals.opened.push_back((self.ticks, party));
+                appeals.opened.push_back((appeals.clock, party));
             }
         }
     }

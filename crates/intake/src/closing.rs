@@ -130,7 +130,7 @@ impl Intake {
             is_closed: self.sealing.closed,
             peers_closed: self.sealing.peers_closed(ledger.roster().committee()),
             moves: self.sealing.moves,
-            appeal_open_for: self.appeals.open_for(self.ticks),
+            appeal_open_for: self.appeals.open_for(),
         };
         (&mut self.outages, situation)
     }

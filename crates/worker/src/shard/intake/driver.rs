@@ -60,6 +60,8 @@ const BATCH_SHEETS_MIN: usize = 128;
 const VERIFY_SHEETS_MIN: usize = 8;
 /// For so long before the close, no signature is verified while sheets wait to be read or taken.
 const LAST_DASH: Duration = Duration::from_secs(3);
+/// For so long before it, a starved worker takes no sheet while others wait to be read.
+const LAST_READING: Duration = Duration::from_millis(1500);
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
@@ -219,6 +221,8 @@ struct IntakeDriver {
     /// Whether an [`IntakeEvent::Batch`] waits for its turn.
     is_batch_queued: bool,
     is_verify_queued: bool,
+    /// To appeals, and of t + 1 peers.
+    are_answers_waiting: bool,
     batch_size: BatchSize,
     verify_size: BatchSize,
     drain: Drain,
@@ -270,9 +274,14 @@ pub async fn run(
         // Each batch makes work for the peers, and theirs for us. New sheets would only keep the ones
         // that we have from being sighted. Cheaters alone are too few to hold them back.
         let committee = worker.roster.committee();
-        let is_waiting = |peer: &OperatorId| events.has_backlog(Sender::Peer(*peer, Lane::Sheets));
-        let is_behind = committee.peers(worker.me).filter(is_waiting).count() > committee.faults();
-        if !is_behind && !driver.is_batch_queued && !driver.backlog.is_empty() {
+        let has_backlog = |lane| {
+            let is_waiting = |peer: &OperatorId| events.has_backlog(Sender::Peer(*peer, lane));
+            committee.peers(worker.me).filter(is_waiting).count() > committee.faults()
+        };
+        // A sheet that has been read can wait. A bidder that appeals has yet to send one.
+        driver.are_answers_waiting = has_backlog(Lane::Appeals);
+        let is_behind = driver.are_answers_waiting || has_backlog(Lane::Sheets);
+        if !is_behind && !driver.is_batch_queued && driver.has_time_to_take() {
             driver.is_batch_queued = true;
             events.push(IntakeEvent::Batch);
         }
@@ -354,6 +363,7 @@ impl IntakeDriver {
             backlog: Backlog::default(),
             is_batch_queued: false,
             is_verify_queued: false,
+            are_answers_waiting: false,
             batch_size: BatchSize::at_least(BATCH_SHEETS_MIN),
             verify_size: BatchSize::at_least(VERIFY_SHEETS_MIN),
             drain: Drain::Idle,
@@ -400,10 +410,8 @@ impl IntakeDriver {
         if now >= self.crowded_until {
             return pace.interval();
         }
-        let window = self.live.window;
-        let close = self.view.deployment(window.deployment).close_of(window);
         // A sheet must not wait for a large part of the time that it has left.
-        let longest = close.since(host.wall_clock()) / 8;
+        let longest = self.time_left() / 8;
         let fitting = CROWDED_INTERVALS.into_iter().find(|it| *it <= longest);
         pace.interval().max(fitting.unwrap_or_default())
     }
@@ -434,7 +442,29 @@ impl IntakeDriver {
         }
     }
 
-    /// `is_behind` is whether the peers' sightings wait.
+    /// A sheet is in time only once it has been read. So if cores are short, the door has them all at the end.
+    fn has_time_to_take(&self) -> bool {
+        if self.backlog.is_empty() {
+            return false;
+        }
+        let worker = &self.live.server.worker;
+        let now = worker.host.now();
+        let is_starved = self.lag_meter.as_ref().is_some_and(|it| it.is_starved(now));
+        let is_reading_last = match self.drain {
+            Drain::Idle => (Duration::from_micros(1)..LAST_READING).contains(&self.time_left()),
+            Drain::Begun { .. } => true,
+            Drain::Until(..) => false,
+        };
+        !(is_starved && is_reading_last && worker.door.is_behind(now))
+    }
+
+    fn time_left(&self) -> Duration {
+        let window = self.live.window;
+        let close = self.view.deployment(window.deployment).close_of(window);
+        close.since(self.live.server.worker.host.wall_clock())
+    }
+
+    /// `is_behind` is whether the peers' sightings or answers wait.
     fn has_time_to_verify(&self, is_behind: bool) -> bool {
         if self.intake.unverified() == 0 {
             return false;
@@ -444,11 +474,9 @@ impl IntakeDriver {
             return self.intake.is_full(&self.view.ledger);
         }
         let worker = &self.live.server.worker;
-        let window = self.live.window;
-        let close = self.view.deployment(window.deployment).close_of(window);
         let is_pressed =
             is_behind || !self.backlog.is_empty() || worker.door.is_behind(worker.host.now());
-        !is_pressed || close.since(worker.host.wall_clock()) > LAST_DASH
+        !is_pressed || self.time_left() > LAST_DASH
     }
 
     fn tick(&mut self) {
@@ -456,6 +484,9 @@ impl IntakeDriver {
         let is_overdue = self.backlog.is_overdue(now, self.intake.pace().tick() / 2);
         if is_overdue || self.intake.unverified() > 2 * self.verify_size.get() {
             self.intake.note_backlog();
+        }
+        if self.are_answers_waiting {
+            self.intake.note_answers_waiting();
         }
         self.intake.tick(&self.view.ledger);
         let word = self.intake.awaited_word(&self.view.ledger);
