@@ -26,9 +26,18 @@ struct Counts {
     sighted: usize,
     /// Ids in requests for sightings, for each recipient.
     wanted: usize,
+    /// Sheets from bidders, for each recipient.
+    submitted: usize,
 }
 
 impl Meddler for Traffic {
+    fn incoming(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
+        if let Message::Request(Request::Submit(sheets)) = &message {
+            self.0.lock().submitted += sheets.len();
+        }
+        vec![message]
+    }
+
     fn outgoing(&mut self, _: &mut Insider, _: &TappedLink, message: Message) -> Vec<Message> {
         match &message {
             Message::Note(Note::Intake(_, IntakeMessage::Sighting(group))) => {
@@ -195,7 +204,7 @@ fn under_overload_every_sheet_counts_and_no_close_moves() {
     assert_eq!(moves(&outcome.staged), []);
     outcome.assert_overload_cost_no_sheet();
     // Each of seven operators tells six others of a sheet once.
-    let Counts { sighted, wanted } = outcome.counts;
+    let Counts { sighted, wanted, .. } = outcome.counts;
     assert!(sighted + wanted < 2 * 7 * 6 * outcome.saved);
     // A worker verifies 2,000 in a second, and has taken them all in the first four.
     assert!(outcome.last_verdict < Duration::from_secs(24_000 / 2_000));
@@ -207,7 +216,7 @@ fn at_six_times_their_speed_the_workers_seldom_ask_for_a_sighting_again() {
     let outcome = overload(2 * SLOWER_BY, 4.0, |_| 400, async |_| {});
     assert_eq!(moves(&outcome.staged), []);
     outcome.assert_overload_cost_no_sheet();
-    let Counts { sighted, wanted } = outcome.counts;
+    let Counts { sighted, wanted, .. } = outcome.counts;
     assert!(wanted < sighted / 5);
 }
 
@@ -219,6 +228,9 @@ fn no_close_moves_when_starved_workers_are_overloaded() {
         moves(&outcome.staged).is_empty(),
         "overload alone has moved the close"
     );
+    outcome.assert_overload_cost_no_sheet();
+    let repeats = outcome.counts.submitted - 7 * outcome.saved;
+    assert!(repeats < 7 * outcome.saved / 4, "{repeats} were sent again");
 }
 
 #[test]
