@@ -34,6 +34,7 @@ SECOND_US = 1_000_000
 NAME_DIGITS = 16
 NO_HEAD = "0" * NAME_DIGITS
 LEAST_TIME_MAX_S = 15
+TAIL_US = 3 * SECOND_US
 # At its real pace a round has 2% of its sheets in its last second. A window of 15 s has half of them there, and
 # `timely` must not excuse them all. In a very small round, a few are always excused.
 LATE_SHARE_MAX = 0.1
@@ -262,6 +263,13 @@ class Run:
     @cached_property
     def least_time_us(self):
         return min(LEAST_TIME_MAX_S, self.conditions.window_s / 2) * SECOND_US
+
+    def least_close_us(self, round_: int) -> float:
+        """Bidders get back what the outage took of the round's rush, and time to send again after it."""
+        start_us, end_us = self.conditions.outage_us
+        close_us = self.close_us[round_]
+        took_us = end_us - max(start_us, close_us - self.least_time_us)
+        return max(close_us + took_us, end_us + min(TAIL_US, self.least_time_us))
 
     @cached_property
     def logged_us(self):
@@ -584,14 +592,14 @@ def never_guessed(run):
 
 @rule
 def an_outage_moves_the_close(run):
-    """A rush that an outage broke is given again in full, and later windows keep their least time.
+    """What an outage took of a rush is given back, and later windows keep their least time.
     A close that bidders were told of is kept, whatever cheaters do."""
     conditions = run.conditions
     for round_ in sorted(conditions.must_move):
         if round_ not in run.moved_us:
             yield f"an outage broke the rush of round {round_}, and no bidder was told of a new close"
-        elif conditions.outage_us and run.last_close_us(round_) < conditions.outage_us[1] + run.least_time_us:
-            yield f"round {round_} closed less than its least time after the outage"
+        elif conditions.outage_us and run.last_close_us(round_) < run.least_close_us(round_):
+            yield f"round {round_} closed less than what it was owed after the outage"
     if not conditions.window_s:
         return
     for round_, news_us in run.first_news_us.items():
@@ -613,8 +621,8 @@ def each_shard_has_its_close(run):
             continue
         if round_ not in run.told_close_us:
             yield f"no bidder was told of a new close for round {round_}"
-        elif conditions.outage_us and run.told_close_us[round_] < conditions.outage_us[1] + run.least_time_us:
-            yield f"round {round_} closed less than its least time after the outage"
+        elif conditions.outage_us and run.told_close_us[round_] < run.least_close_us(round_):
+            yield f"round {round_} closed less than what it was owed after the outage"
     for event in run.events["moved"]:
         round_ = event["round"]
         # A close also moves to keep its distance from the one before.

@@ -1,7 +1,7 @@
 //! When a window closes, and how the log moves that after an outage.
 //!
 //! A window has one close, so rivals in an auction have the same time to bid whichever shards take
-//! their sheets. If it closes by the clock, each shard is owed its *least time*: an unbroken stretch
+//! their sheets. If it closes by the clock, each shard is owed its *least time*: a stretch
 //! before the close in which a quorum of operators takes bids. That stretch is the *rush*. An
 //! operator that saw it broken in its shard, and whose peers do not refute that, signs an
 //! [`OutageReport`]. Reports from t + 1 operators in one shard are a [`MoveClose`], an entry of the
@@ -60,7 +60,7 @@ pub struct OutageReport {
     /// The [count](Moves::count) of moves in the signer's ledger. So a report serves for one move
     /// only, even if the administrators then put the close back.
     pub moves: u64,
-    /// The close that would give the shard its least time.
+    /// The close that would give the shard what it lacks of its least time.
     pub proposed: Time,
     pub cause: Cause,
 }

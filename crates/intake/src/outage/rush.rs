@@ -54,19 +54,17 @@ impl Outages {
     }
 
     pub(super) fn count_rush(&mut self, situation: Situation) {
-        let close = self.close_instant();
+        let (close, steady) = (self.close_instant(), self.steady());
         let rush = &mut self.rush;
         if let Some((_, left)) = rush.recalled.take_if(|(of, _)| *of == self.close) {
             rush.left = rush.left.min(left);
         }
-        let (Some(quorum), Some(ready_since)) = (self.touch.quorum, self.ready_since) else {
+        let Some(steady) = steady else {
             return;
         };
-        let from = (quorum.since.max(ready_since))
-            .max(rush.counted_until)
-            .max(close - rush.length);
+        let from = (steady.since.max(rush.counted_until)).max(close - rush.length);
         let appealed = self.now - situation.appeal_open_for.unwrap_or_default();
-        let until = quorum.until.min(appealed).min(close);
+        let until = steady.until.min(appealed).min(close);
         if until > from {
             rush.left = rush.left.saturating_sub(until.since(from));
             rush.counted_until = until;
