@@ -118,8 +118,10 @@ pub const CLOCK_SKEW_MAX: Duration = Duration::from_secs(5);
 pub const INTAKE_TICK: Duration = Duration::from_millis(100);
 /// In the rush, counterparts send each other a heartbeat at every so many ticks.
 pub const RUSH_HEARTBEAT_TICKS: u32 = 2;
-/// If the close finds a quorum silent for this long, an outage may have begun. The operator waits
-/// to see.
+/// If the close finds a quorum silent for this long, an outage may have begun. The operator waits for the next
+/// heartbeats, which come at every tick by then. A bid is in good time if it leaves so long before the close.
+pub const LAST_MOMENT: Duration = Duration::from_millis(250);
+/// The same for a commit or an appeal that has waited for this long.
 pub const OUTAGE_SUSPECTED_AFTER: Duration = Duration::from_millis(700);
 /// A quorum that is silent for this long is an outage. A busy peer is far quicker, and distance
 /// delays heartbeats without spacing them out. Heartbeats begin this long before the rush, so that
@@ -136,11 +138,8 @@ pub const LAG_MAX: Duration = Duration::from_secs(2);
 pub const MOVE_TIME: Duration = Duration::from_secs(1);
 
 const _: () = assert!(
-    is_less(
-        INTAKE_TICK.saturating_mul(3 * RUSH_HEARTBEAT_TICKS),
-        OUTAGE_SUSPECTED_AFTER
-    ),
-    "two lost heartbeats must not delay a close"
+    is_less(INTAKE_TICK.saturating_mul(2), LAST_MOMENT),
+    "one lost heartbeat must not delay a close"
 );
 const _: () = assert!(is_less(OUTAGE_SUSPECTED_AFTER, OUTAGE_AFTER));
 const _: () = assert!(

@@ -16,6 +16,7 @@
 //! Every pause doubles with each repeat, since a cheater can ask for ever.
 //!
 //! While the operators are [overloaded](crate::answer_times::Overload), a probe is held back for up to the longest pause.
+//! So it is from a window's close until it is agreed, when they answer nothing under R4.
 
 use super::context::Context;
 use bulkhead_primitives::{Instant, OperatorId, Window};
@@ -52,6 +53,8 @@ pub(super) struct Resends {
 #[derive(Clone)]
 struct Pace {
     is_overloaded: bool,
+    /// The first window that is not known to be agreed, if its close has passed.
+    closed: Option<Window>,
     pause_max: Duration,
     answers: BTreeMap<OperatorId, TimedAnswer>,
 }
@@ -90,7 +93,8 @@ struct Clock<'a> {
     pause_max: Duration,
     /// How long the line's operator may be expected to take.
     answer_time: Duration,
-    is_overloaded: bool,
+    /// Then a probe without an answer says nothing of its sheet.
+    expects_silence: bool,
 }
 
 impl Pace {
@@ -109,14 +113,18 @@ impl Pace {
         }
     }
 
-    fn clock<'a>(&self, operator: OperatorId, context: &'a Context) -> Clock<'a> {
+    fn clock<'a>(
+        &self,
+        (window, operator): (Window, OperatorId),
+        context: &'a Context,
+    ) -> Clock<'a> {
         let latest = self.answers.get(&operator);
         // One rush says nothing of the next.
         let recent = latest.filter(|it| context.now.since(it.came) < timing::NEAR_CLOSE);
         Clock {
             context,
             pause_max: self.pause_max,
-            is_overloaded: self.is_overloaded,
+            expects_silence: self.is_overloaded || self.closed == Some(window),
             answer_time: recent.map_or(Duration::ZERO, |it| it.least),
         }
     }
@@ -140,6 +148,7 @@ impl Default for Resends {
             lines: BTreeMap::new(),
             pace: Pace {
                 is_overloaded: false,
+                closed: None,
                 pause_max: timing::RESEND_MAX,
                 answers: BTreeMap::new(),
             },
@@ -157,6 +166,10 @@ impl Resends {
         self.pace.is_overloaded = is_overloaded;
     }
 
+    pub fn set_closed(&mut self, window: Option<Window>) {
+        self.pace.closed = window;
+    }
+
     /// `change` gives the earliest time that it has set.
     fn change(
         &mut self,
@@ -164,7 +177,7 @@ impl Resends {
         context: &Context,
         change: impl FnOnce(&mut Line, Clock) -> Instant,
     ) {
-        let clock = self.pace.clock(operator, context);
+        let clock = self.pace.clock((window, operator), context);
         let line = self.lines.entry((window, operator)).or_default();
         self.next_due = self.next_due.min(change(line, clock));
     }
@@ -222,7 +235,7 @@ impl Resends {
                 if let Some(sent) = line.first_sent.get(&position) {
                     self.pace.time_answer(*operator, *sent, context.now);
                 }
-                let clock = self.pace.clock(*operator, context);
+                let clock = self.pace.clock((window, *operator), context);
                 self.next_due = self.next_due.min(line.note_settled(position, clock));
             }
         }
@@ -248,8 +261,8 @@ impl Resends {
             return all;
         }
         let mut earliest = Instant::NEVER;
-        for ((_, operator), line) in &mut self.lines {
-            let clock = self.pace.clock(*operator, context);
+        for ((window, operator), line) in &mut self.lines {
+            let clock = self.pace.clock((*window, *operator), context);
             all.push((*operator, line.take_due(&is_pending, clock)));
             let dues = line.due.values().chain(&line.probe_due);
             earliest = dues.copied().fold(earliest, Instant::min);
@@ -346,7 +359,7 @@ impl Line {
             return false;
         }
         let held_since = self.held_since.take().unwrap_or(now);
-        if clock.is_overloaded && now.since(held_since) < clock.pause_max {
+        if clock.expects_silence && now.since(held_since) < clock.pause_max {
             self.held_since = Some(held_since);
             self.probe_due = Some(now + timing::HEDGE);
             return false;
@@ -367,8 +380,11 @@ impl Line {
                 .put_off
                 .iter()
                 .filter(|it| !self.unanswered.contains(it));
-            // Under overload, a probe without an answer says nothing of its sheet.
-            let earlier = if clock.is_overloaded { 0 } else { self.probes };
+            let earlier = if clock.expects_silence {
+                0
+            } else {
+                self.probes
+            };
             let latest_first = put_off.chain(&self.unanswered).rev().copied();
             sheets.extend(latest_first.filter(&is_pending).take(earlier as usize + 1));
             self.probes = if sheets.is_empty() {

@@ -126,7 +126,6 @@ fn a_bidder_trades_although_a_welcome_takes_longer_than_its_usual_patience() {
 }
 
 #[test]
-#[should_panic(expected = "no result with a round trip of 12s to the control nodes")]
 fn a_round_ends_although_workers_are_far_from_their_control_nodes() {
     for round_trip in [1, 12].map(Duration::from_secs) {
         test(async |exchange| {

@@ -143,7 +143,8 @@ impl Outages {
         }
         let prompt = self.touch.operators.values().map(|it| it.prompt_at);
         let prompt_at = reached_by(situation.committee().quorum(), prompt).unwrap_or_default();
-        let is_near = moment.since(prompt_at.min(quorum.until)) < timing::OUTAGE_SUSPECTED_AFTER;
+        let is_near = moment.since(quorum.until) < timing::LAST_MOMENT
+            && moment.since(prompt_at) < timing::OUTAGE_SUSPECTED_AFTER;
         quorum.until >= moment || (is_near && quorum.is_live(self.now))
     }
 

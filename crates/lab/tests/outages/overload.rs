@@ -204,7 +204,9 @@ fn under_overload_every_sheet_counts_and_no_close_moves() {
     assert_eq!(moves(&outcome.staged), []);
     outcome.assert_overload_cost_no_sheet();
     // Each of seven operators tells six others of a sheet once.
-    let Counts { sighted, wanted, .. } = outcome.counts;
+    let Counts {
+        sighted, wanted, ..
+    } = outcome.counts;
     assert!(sighted + wanted < 2 * 7 * 6 * outcome.saved);
     // A worker verifies 2,000 in a second, and has taken them all in the first four.
     assert!(outcome.last_verdict < Duration::from_secs(24_000 / 2_000));
@@ -216,7 +218,9 @@ fn at_six_times_their_speed_the_workers_seldom_ask_for_a_sighting_again() {
     let outcome = overload(2 * SLOWER_BY, 4.0, |_| 400, async |_| {});
     assert_eq!(moves(&outcome.staged), []);
     outcome.assert_overload_cost_no_sheet();
-    let Counts { sighted, wanted, .. } = outcome.counts;
+    let Counts {
+        sighted, wanted, ..
+    } = outcome.counts;
     assert!(wanted < sighted / 5);
 }
 

@@ -1,4 +1,4 @@
-//! Open bugs around a close. Each test asks for what should happen, and is expected to fail.
+//! Outages at the edge of what operators can see, and wrong clocks beside cheaters.
 
 use super::{
     slow_clock::{CLOSE, LEAD, close_has_moved, scheduled_bench},
@@ -52,7 +52,6 @@ fn delay_of_the_close(honest_fast_clocks: u8) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "the close is put off by as much as the clocks are ahead")]
 fn two_fast_clocks_and_two_cheaters_do_not_put_a_close_off_for_a_day() {
     let minute = Duration::from_secs(60);
     assert!(delay_of_the_close(1) < minute);
@@ -85,13 +84,14 @@ fn is_saved_after_an_outage(lead: Duration, do_operators_see_it: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "an outage that begins in the last second moves no close")]
 fn a_bid_outlasts_an_outage_that_begins_in_the_last_second() {
     assert!(is_saved_after_an_outage(Duration::from_secs(5), true));
-    assert!(
-        is_saved_after_an_outage(Duration::from_millis(500), true),
-        "an outage that begins in the last second moves no close"
-    );
+    for lead in [900, 500, 300].map(Duration::from_millis) {
+        assert!(
+            is_saved_after_an_outage(lead, true),
+            "an outage that begins {lead:?} before the close moves nothing"
+        );
+    }
 }
 
 #[test]
