@@ -1,4 +1,4 @@
-# A worker must be near its control node (finding 1454, open)
+# A worker must be near its control node (finding 1454)
 
 **How it showed.** A review of the documents and the journal listed it. No round ends if workers are many seconds from their own control nodes, and rounds take minutes if operators are over 5 s apart.
 
@@ -8,3 +8,5 @@
 
 **Test.** `a_round_ends_although_workers_are_far_from_their_control_nodes`, in `client`, is expected to fail.
 A round trip of 1 s gives a result, and one of 12 s gives none in 400 s. Slow rounds among distant operators have no test.
+
+**Mended later.** A call that has no answer in 5 s goes on beside the next, for up to a minute, and the first frame may take as long again as the call did. The test passes.

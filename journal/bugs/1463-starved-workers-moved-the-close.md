@@ -1,4 +1,4 @@
-# Starved workers moved the close (finding 1463, partly open)
+# Starved workers moved the close (finding 1463)
 
 **How it showed.** A check of the promises slowed simulated workers down 80 times, and the close moved with no outage.
 
@@ -17,3 +17,5 @@ What kept that worker silent is not known. Bidders were fetching results and pre
 **Worse since sheets are taken on arrival.** `no_close_moves_when_starved_workers_are_overloaded` passed before that change, and after it under one schedule. It now fails, unchanged, and is marked as expected to. All its 9,054 sheets are saved. The cause is not traced. On real processes, 160,000 sheets for seven operators on one core moved the close by 141 s beside two cheaters.
 
 With `overload.py` at 35,000 sheets a second on two cores, 13,122 were saved and 248,819 sent again, the close moved, and no result came within 60 s. 4760f03e refused 271,005, and gave results in 1.8 s.
+
+**Mended** in [3020](../3020-lag-is-no-outage.md), which has the causes. Both tests pass.

@@ -12,3 +12,5 @@ Two tests had used that very clock to show that witnesses who never agree do not
 
 **Still open.** Such clocks move no close. Nor do the other two cases. In `intake`, `a_bid_outlasts_an_outage_that_begins_in_the_last_second` and `a_bid_outlasts_an_outage_that_only_bidders_see` are expected to fail.
 The sheet is not saved if the operators are cut apart 0.5 s before the close, or if only the bidder is cut off. It is saved if they are cut apart 5 s before.
+
+**The last second is mended** in [3021](../3021-a-close-moves-by-what-was-lost.md): an outage that begins 250 ms before the close is seen. The other two cases stay.

@@ -412,7 +412,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1451](1451-nothing-enforces-memory.md) | Nothing held `memory_mib` against the machine (finding 1451, open in part) |
 | [1452](1452-more-than-six-quotas.md) | A party and two cheaters can make a worker hold more than six quotas (finding 1452, open) |
 | [1453](1453-circuits-that-no-operator-has.md) | A rule was deployed with circuits that no operator had (finding 1453) |
-| [1454](1454-a-worker-far-from-its-control-node.md) | A worker must be near its control node (finding 1454, open) |
+| [1454](1454-a-worker-far-from-its-control-node.md) | A worker must be near its control node (finding 1454) |
 | [1456](1456-workers-cut-off-from-their-control-nodes.md) | Workers that are cut off from their control nodes keep a newcomer out (finding 1456, open) |
 | [1457](1457-dead-workers-hold-up-a-motion.md) | Three dead workers keep a motion from being in force (finding 1457, open) |
 | [1458](1458-a-damaged-snapshot-needs-the-cold-store.md) | A node with a damaged snapshot needed its cold store (finding 1458) |
@@ -420,14 +420,14 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [1460](1460-one-operator-delays-a-renewal.md) | One operator can delay each renewal of seeds (finding 1460) |
 | [1461](1461-hundreds-of-restarts.md) | Hundreds of quick restarts slow the next ones (finding 1461, open) |
 | [1462](1462-what-only-grows.md) | Some memory and some files only grow (finding 1462, open) |
-| [1463](1463-starved-workers-moved-the-close.md) | Starved workers moved the close (finding 1463, partly open) |
+| [1463](1463-starved-workers-moved-the-close.md) | Starved workers moved the close (finding 1463) |
 | [1464](1464-changes-side-by-side.md) | Two changes that each fit a window were enacted side by side (finding 1464) |
 | [1465](1465-open-rounds-on-a-slower-network.md) | The open rounds kept their slots on a slower network (finding 1465) |
 | [1466](1466-a-registrars-budget-takes-time.md) | A shorter period or higher quotas ignored a registrar's budget (finding 1466) |
 | [1467](1467-an-auctions-time.md) | An auction's budget for time, and a cost that a bidder chooses (finding 1467, open in part) |
 | [1468](1468-many-cheating-bidders.md) | Many cheating bidders can slow a worker (finding 1468) |
 | [1469](1469-outages-that-move-no-close.md) | Some outages move no close (finding 1469, partly open) |
-| [1470](1470-two-fast-clocks.md) | Two fast clocks let cheaters put a close off (finding 1470, open) |
+| [1470](1470-two-fast-clocks.md) | Two fast clocks let cheaters put a close off (finding 1470, partly open) |
 | [1471](1471-refused-below-a-strict-quota.md) | A party is refused below its strict quota (finding 1471, open) |
 | [1472](1472-withdrawals-and-the-quota.md) | A quota could keep a party from taking something back |
 | [1473](1473-an-early-close-and-the-last-sheets.md) | An early close refused the last sheets (finding 1473) |

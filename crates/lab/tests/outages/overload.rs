@@ -159,9 +159,12 @@ fn overload(
     let script = async |cluster: &Cluster| {
         let clock = Clock::of(cluster).await;
         clock.at(-12.0).await;
-        for worker in cluster.nodes().filter(|node| node.worker.is_some()) {
-            cluster.machine(&Member::Node(worker)).slow_down(slower_by);
-        }
+        let slow_down = |factor| {
+            for worker in cluster.nodes().filter(|node| node.worker.is_some()) {
+                cluster.machine(&Member::Node(worker)).slow_down(factor);
+            }
+        };
+        slow_down(slower_by);
         // The bidders would end the run before the script has.
         let bidder = cluster.machine(&cluster.members().pop().unwrap());
         let hold_bidder = async {
@@ -174,6 +177,8 @@ fn overload(
         (saved_of_each, ..) = tokio::join!(join_all(load), fault(&clock), hold_bidder);
         last_verdict = cluster.world.now().since(clock.close);
         fates.extend(cluster.history.facts().fates.values().cloned());
+        // The audit has a time limit.
+        slow_down(1);
         bidder.resume();
     };
     let staged = stage(0, scenario, script).unwrap();
@@ -306,9 +311,13 @@ fn no_close_moves_when_a_bare_quorum_is_starved() {
             |_| 50,
             async |clock| pause(clock, 0..2, -11.0..1.0).await,
         );
+        // The signatures alone take two rounds at the slowest, and round 3 must wait for their results.
+        let mut moves = moves(&outcome.staged);
+        moves.retain(|moved| moved.shard.window.round < 3);
         assert!(
-            moves(&outcome.staged).is_empty(),
+            moves.is_empty(),
             "starved workers have moved the close, at {slower_by} times slower"
         );
+        outcome.assert_overload_cost_no_sheet();
     }
 }
