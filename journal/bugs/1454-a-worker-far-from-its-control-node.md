@@ -9,4 +9,4 @@
 **Test.** `a_round_ends_although_workers_are_far_from_their_control_nodes`, in `client`, is expected to fail.
 A round trip of 1 s gives a result, and one of 12 s gives none in 400 s. Slow rounds among distant operators have no test.
 
-**Mended later.** A call that has no answer in 5 s goes on beside the next, for up to a minute, and the first frame may take as long again as the call did. The test passes.
+**Mended later.** A call that has no answer in 5 s goes on beside the next, for up to a minute, and the wait for a link's first frame doubles up to 20 s. The test passes, but shows only the second, since the simulator's calls take no time.

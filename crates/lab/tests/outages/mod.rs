@@ -220,13 +220,23 @@ fn a_power_cut_after_the_seals_does_not_open_the_window_again() {
     assert_eq!(moves(&stage(0, scenario(1), script).unwrap()), []);
 }
 
+/// A script is dropped once the bidders have their results, and the audit needs a quorum.
+struct ResumeOnDrop(Vec<Machine>);
+
+impl Drop for ResumeOnDrop {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Machine::resume);
+    }
+}
+
 /// No rush is ever whole. The shard closes once its bidders have had three least times in pieces.
 #[test]
 fn outages_without_end_do_not_keep_a_window_open_for_ever() {
     let script = async |cluster: &Cluster| {
         let clock = Clock::of(cluster).await;
-        for outage in 0..10 {
-            let start = f64::from(outage) * 8.0 - 6.0;
+        let _resuming = ResumeOnDrop(machines(cluster, 0..3));
+        for outage in 0..17 {
+            let start = f64::from(outage) * 4.5 - 6.0;
             pause(&clock, 0..3, start..start + 3.0).await;
         }
         panic!("the window is still open");
