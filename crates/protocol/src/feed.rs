@@ -24,6 +24,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// No longer address of a peer's worker is passed on.
+pub const ADDRESS_BYTES_MAX: usize = 260;
+
 /// From the control node. Holds seeds, so it cannot be printed.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Feed {
@@ -87,6 +90,8 @@ pub enum Feed {
     Homes(Homes),
     /// The addresses of the spares, with each tick, if the operator keeps any.
     Spares(Vec<String>),
+    /// Each operator's gateways, by the control node's cluster file.
+    Gateways(Vec<Vec<String>>),
 }
 
 /// Which of an operator's workers has each shard of each deployment.

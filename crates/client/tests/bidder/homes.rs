@@ -3,7 +3,11 @@
 use crate::{A_WHILE, exchange::*, gateways::stale_and_good, test};
 use bulkhead_client::Fate;
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::{bidder::Reply, timing};
+use bulkhead_protocol::{
+    bidder::{Directions, Reply, ShardHome},
+    incarnation::Incarnation,
+    timing,
+};
 use bulkhead_simulator::Machine;
 use std::{
     sync::{
@@ -91,16 +95,29 @@ fn a_bidder_whose_homes_die_bids_and_gets_its_results() {
     });
 }
 
+/// No other operator's word counts against these.
+fn directions_to(address: &str) -> Reply {
+    let home = ShardHome {
+        address: address.into(),
+        is_listed: true,
+        incarnation: Incarnation::MAX,
+    };
+    Reply::Directions(Directions {
+        shard: 0,
+        homes: vec![home; 7],
+    })
+}
+
 /// Operator 0 names the next of these homes in place of each calendar, which it sends once on each
 /// new link. Also gives the count of those.
 fn false_homes(homes: [&'static str; 2]) -> (Lie, Arc<AtomicU64>) {
     let links = Arc::new(AtomicU64::new(0));
     let counted = links.clone();
     let lie: Lie = Arc::new(move |from, reply| match (from, reply) {
-        (OperatorId(0), Reply::Home(_)) => None,
+        (OperatorId(0), Reply::Directions(_)) => None,
         (OperatorId(0), Reply::Calendar(_)) => {
             let turn = counted.fetch_add(1, Relaxed) as usize;
-            Some(Reply::Home(homes[turn % 2].into()))
+            Some(directions_to(homes[turn % 2]))
         }
         (_, reply) => Some(reply),
     });
@@ -137,6 +154,35 @@ fn a_cheater_cannot_aim_a_bidder_at_an_address_that_is_not_its_gateway() {
     });
 }
 
+/// Operator 0 has the others name the victim, and none of their files lists it.
+#[test]
+fn nor_through_the_others_while_the_bidder_needs_it() {
+    test(async |exchange| {
+        let victim = exchange.world.machine("victim:1").boot();
+        let key = operator_key(OperatorId(0));
+        let mut listener = victim.listen("victim:1", &key).await.unwrap();
+        let lie: Lie = Arc::new(|from, mut reply| {
+            if let Reply::Directions(directions) = &mut reply {
+                directions.homes[0] = ShardHome {
+                    address: "victim:1".into(),
+                    is_listed: from.0 < 2,
+                    incarnation: 9,
+                };
+            }
+            Some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        for (operator, worker) in (0..3).flat_map(|it| [(it, 1), (it, 2)]) {
+            exchange.node(operator, worker).crash();
+        }
+        tokio::select! {
+            biased;
+            _ = send(&carrier, offer(0, 100)) => panic!("four operators have saved a bid"),
+            called = victim.timeout(3 * A_WHILE, listener.accept()) => assert!(called.is_none()),
+        }
+    });
+}
+
 /// Operator 0's home has lost its shard without hearing of it, and its sibling goes on naming it.
 #[test]
 fn a_bidder_does_not_go_to_a_home_that_is_cut_off() {
@@ -144,12 +190,12 @@ fn a_bidder_does_not_go_to_a_home_that_is_cut_off() {
         let (stale, _) = stale_and_good(&exchange).await;
         let home = stale.name().to_owned();
         let lie: Lie = Arc::new(move |from, reply| match (from, reply) {
-            (OperatorId(0), Reply::Home(_)) => None,
+            (OperatorId(0), Reply::Directions(_)) => None,
             (_, reply) => Some(reply),
         });
         let naming: Flood = Arc::new(move |from, reply| {
             let is_welcome = from == OperatorId(0) && matches!(reply, Reply::Welcome(_));
-            let advice = is_welcome.then(|| Reply::Home(home.clone()));
+            let advice = is_welcome.then(|| directions_to(&home));
             lie(from, reply).into_iter().chain(advice).collect()
         });
         let carrier = exchange.client_flooded(CARRIER, naming).await;
