@@ -22,3 +22,6 @@ Long records gain nothing. They take the time of their bytes, and a market that 
 ## Figures
 
 In the simulator, at 60 ms and with one operator down, 200 rounds took 26.6 s, and now take 0.9 s. Half of that is the worker's start.
+
+On real processes, with four operators on loopback and one busy machine, an empty worker served 1,087 rounds after 3.8, 4.1, 4.2 and 15.9 s. That is about 270 a second, for 5 ms of processor time each.
+**So a year would take over three minutes, and the target of 60 s is missed.** No year has been run. The profile is flat, and each window still makes three journals and about 18 flushes. The next step is to pack quiet rounds into one.
