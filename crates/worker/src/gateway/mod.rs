@@ -10,6 +10,7 @@ mod bidder;
 mod delivery;
 mod directions;
 mod door;
+mod dozers;
 mod invitations;
 mod listing;
 mod loads;
@@ -56,6 +57,7 @@ struct Gateway {
     log_questions: log::LogQuestions,
     delivery: delivery::Delivery,
     selections: Mutex<selections::Selections>,
+    dozers: dozers::Dozers,
     registry_turn: tokio::sync::Mutex<()>,
 }
 
@@ -88,6 +90,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         log_questions: Default::default(),
         delivery: Default::default(),
         selections: Mutex::default(),
+        dozers: Default::default(),
         registry_turn: Default::default(),
     });
     let worker = &gateway.worker;
