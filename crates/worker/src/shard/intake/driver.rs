@@ -10,7 +10,7 @@
 //! however many bidders send new sheets, and heartbeats, seals, acks and appeals wait behind no sheets.
 //! Bidders' signatures get the time that is left, and at least a share unless the close is upon us.
 
-use super::{batch_size::BatchSize, stopwatch::Stopwatch};
+use super::{batch_size::BatchSize, lag::LagMeter, stopwatch::Stopwatch};
 use crate::{
     Error,
     gateway::{Account, Room, Submission},
@@ -60,6 +60,8 @@ const BATCH_SHEETS_MIN: usize = 128;
 const VERIFY_SHEETS_MIN: usize = 8;
 /// For so long before the close, no signature is verified while sheets wait to be read or taken.
 const LAST_DASH: Duration = Duration::from_secs(3);
+/// For so long before it, a starved worker takes no sheet while others wait to be read.
+const LAST_READING: Duration = Duration::from_millis(1500);
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
@@ -219,11 +221,15 @@ struct IntakeDriver {
     /// Whether an [`IntakeEvent::Batch`] waits for its turn.
     is_batch_queued: bool,
     is_verify_queued: bool,
+    /// To appeals, and of t + 1 peers.
+    are_answers_waiting: bool,
     batch_size: BatchSize,
     verify_size: BatchSize,
     drain: Drain,
     crowded_until: Instant,
     stopwatch: Stopwatch,
+    /// Only near a close.
+    lag_meter: Option<LagMeter>,
     /// Those whose latest records wait for the next commit.
     estates: Vec<(Estate, oneshot::Sender<Estate>)>,
     handed_over: usize,
@@ -268,9 +274,14 @@ pub async fn run(
         // Each batch makes work for the peers, and theirs for us. New sheets would only keep the ones
         // that we have from being sighted. Cheaters alone are too few to hold them back.
         let committee = worker.roster.committee();
-        let is_waiting = |peer: &OperatorId| events.has_backlog(Sender::Peer(*peer, Lane::Sheets));
-        let is_behind = committee.peers(worker.me).filter(is_waiting).count() > committee.faults();
-        if !is_behind && !driver.is_batch_queued && !driver.backlog.is_empty() {
+        let has_backlog = |lane| {
+            let is_waiting = |peer: &OperatorId| events.has_backlog(Sender::Peer(*peer, lane));
+            committee.peers(worker.me).filter(is_waiting).count() > committee.faults()
+        };
+        // A sheet that has been read can wait. A bidder that appeals has yet to send one.
+        driver.are_answers_waiting = has_backlog(Lane::Appeals);
+        let is_behind = driver.are_answers_waiting || has_backlog(Lane::Sheets);
+        if !is_behind && !driver.is_batch_queued && driver.has_time_to_take() {
             driver.is_batch_queued = true;
             events.push(IntakeEvent::Batch);
         }
@@ -286,21 +297,21 @@ pub async fn run(
         };
         tokio::select! {
             biased;
-            _ = worker.view_after(&driver.view) => driver.look_at_ledger(),
+            _ = worker.view_after(&driver.view) => driver.look_around(&tick),
             synced = synced => {
                 let (journal, commit) = synced?;
                 journal_state = JournalState::Idle(journal);
                 driver.intake.committed(commit, &driver.view.ledger);
             }
             () = &mut tick.alarm => {
+                driver.look_around(&tick);
                 tick = Tick::next(&worker.host, pace);
-                driver.look_at_ledger();
                 driver.tick();
             }
             first = events.recv() => {
                 // The clock is read after the sheets were. Otherwise a process that has stood still
                 // would sight sheets that came after the close.
-                driver.look_at_ledger();
+                driver.look_around(&tick);
                 if matches!(first, IntakeEvent::Batch) && worker.host.now() >= tick.due {
                     tick = Tick::next(&worker.host, pace);
                     driver.tick();
@@ -352,11 +363,13 @@ impl IntakeDriver {
             backlog: Backlog::default(),
             is_batch_queued: false,
             is_verify_queued: false,
+            are_answers_waiting: false,
             batch_size: BatchSize::at_least(BATCH_SHEETS_MIN),
             verify_size: BatchSize::at_least(VERIFY_SHEETS_MIN),
             drain: Drain::Idle,
             crowded_until: Instant::LONG_AGO,
             stopwatch: Stopwatch::default(),
+            lag_meter: None,
             estates: Vec::new(),
             handed_over: 0,
             closed: false,
@@ -364,12 +377,20 @@ impl IntakeDriver {
         })
     }
 
-    fn look_at_ledger(&mut self) {
+    /// At the ledger and the clocks.
+    fn look_around(&mut self, tick: &Tick) {
         let before = std::mem::replace(&mut self.view, self.live.server.worker.view());
         let host = &self.live.server.worker.host;
         self.intake.set_granting(self.live.server.granting());
+        let now = host.now();
+        if self.intake.is_close_near(&self.view.ledger) {
+            let meter = self.lag_meter.get_or_insert_with(|| LagMeter::start(host));
+            (self.intake).note_lag(meter.read(now, tick.due + 2 * TICK_SLACK));
+        } else {
+            self.lag_meter = None;
+        }
         self.intake
-            .set_time(host.now(), host.wall_clock(), &self.view.ledger);
+            .set_time(now, host.wall_clock(), &self.view.ledger);
         if let Some(leases) = self.live.server.intake.leases.take(self.live.window) {
             self.intake.renew(leases);
         }
@@ -389,10 +410,8 @@ impl IntakeDriver {
         if now >= self.crowded_until {
             return pace.interval();
         }
-        let window = self.live.window;
-        let close = self.view.deployment(window.deployment).close_of(window);
         // A sheet must not wait for a large part of the time that it has left.
-        let longest = close.since(host.wall_clock()) / 8;
+        let longest = self.time_left() / 8;
         let fitting = CROWDED_INTERVALS.into_iter().find(|it| *it <= longest);
         pace.interval().max(fitting.unwrap_or_default())
     }
@@ -424,7 +443,29 @@ impl IntakeDriver {
         }
     }
 
-    /// `is_behind` is whether the peers' sightings wait.
+    /// A sheet is in time only once it has been read. So if cores are short, the door has them all at the end.
+    fn has_time_to_take(&self) -> bool {
+        if self.backlog.is_empty() {
+            return false;
+        }
+        let worker = &self.live.server.worker;
+        let now = worker.host.now();
+        let is_starved = self.lag_meter.as_ref().is_some_and(|it| it.is_starved(now));
+        let is_reading_last = match self.drain {
+            Drain::Idle => (Duration::from_micros(1)..LAST_READING).contains(&self.time_left()),
+            Drain::Begun { .. } => true,
+            Drain::Until(..) => false,
+        };
+        !(is_starved && is_reading_last && worker.door.is_behind(now))
+    }
+
+    fn time_left(&self) -> Duration {
+        let window = self.live.window;
+        let close = self.view.deployment(window.deployment).close_of(window);
+        close.since(self.live.server.worker.host.wall_clock())
+    }
+
+    /// `is_behind` is whether the peers' sightings or answers wait.
     fn has_time_to_verify(&self, is_behind: bool) -> bool {
         if self.intake.unverified() == 0 {
             return false;
@@ -434,11 +475,9 @@ impl IntakeDriver {
             return self.intake.is_full(&self.view.ledger);
         }
         let worker = &self.live.server.worker;
-        let window = self.live.window;
-        let close = self.view.deployment(window.deployment).close_of(window);
         let is_pressed =
             is_behind || !self.backlog.is_empty() || worker.door.is_behind(worker.host.now());
-        !is_pressed || close.since(worker.host.wall_clock()) > LAST_DASH
+        !is_pressed || self.time_left() > LAST_DASH
     }
 
     fn tick(&mut self) {
@@ -446,6 +485,9 @@ impl IntakeDriver {
         let is_overdue = self.backlog.is_overdue(now, self.intake.pace().tick() / 2);
         if is_overdue || self.intake.unverified() > 2 * self.verify_size.get() {
             self.intake.note_backlog();
+        }
+        if self.are_answers_waiting {
+            self.intake.note_answers_waiting();
         }
         self.intake.tick(&self.view.ledger);
         let word = self.intake.awaited_word(&self.view.ledger);
