@@ -25,6 +25,9 @@ const SHEETS_OF_A_BROKER: usize = 3;
 const TERMS: u8 = 0;
 const OFFERS: u8 = 1;
 
+/// By round and load.
+type Awards = BTreeMap<(u64, Load), Arc<Option<Award>>>;
+
 /// What all parties of a process share.
 pub struct Day {
     pub host: Host,
@@ -35,7 +38,7 @@ pub struct Day {
     /// By the round in which they first run.
     pub new_loads: BTreeMap<Party, BTreeMap<u64, Vec<Load>>>,
     /// Of the latest rounds.
-    pub awards: Mutex<BTreeMap<(u64, Load), Arc<Option<Award>>>>,
+    pub awards: Mutex<Awards>,
 }
 
 pub struct Player {
