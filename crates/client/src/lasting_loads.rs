@@ -37,7 +37,8 @@ impl LastingLoads {
     pub fn note(&mut self, round: u64, page: &[Listed]) {
         if round > self.latest_round {
             self.latest_round = round;
-            self.loads.retain(|_, (last, _)| round < *last + KEPT_ROUNDS);
+            self.loads
+                .retain(|_, (last, _)| round < *last + KEPT_ROUNDS);
         }
         let entry = |it: &Listed| Some((it.load?, (round, it.parameters.clone())));
         self.loads.extend(page.iter().filter_map(entry));

@@ -6,7 +6,6 @@
 //! it changes. Whatever can be large comes in [pages](crate::page).
 
 use crate::{
-    outline::Outline,
     appeal::{Appeal, Ruling},
     close::Moves,
     extract::Extract,
@@ -21,6 +20,7 @@ use crate::{
     log,
     motion::{Program, Schedule},
     network::{Networks, SignedChange, Verdict},
+    outline::Outline,
     page::{PieceName, listing_page_length},
     receipt::Receipt,
     record::Piece,

@@ -25,7 +25,8 @@ impl Outline {
             let loads_skipped = load.map(|id| id - next_load);
             match stretches.last_mut() {
                 Some(last)
-                    if auctions_skipped == 0 && loads_skipped == last.loads_skipped.and(Some(0)) =>
+                    if auctions_skipped == 0
+                        && loads_skipped == last.loads_skipped.and(Some(0)) =>
                 {
                     last.length += 1;
                 }
@@ -80,7 +81,16 @@ mod tests {
 
     #[test]
     fn an_outline_gives_back_its_page_and_grows_only_with_the_gaps() {
-        let loads = [None, None, Some(1), Some(2), Some(7), Some(8), None, Some(9)];
+        let loads = [
+            None,
+            None,
+            Some(1),
+            Some(2),
+            Some(7),
+            Some(8),
+            None,
+            Some(9),
+        ];
         let entries = Vec::from_iter([0, 1, 2, 3, 4, 9, 10, 11].into_iter().zip(loads));
         assert_eq!(outline(&entries).entries(8), Some(entries.clone()));
         assert_eq!(outline(&entries).entries(7), None);

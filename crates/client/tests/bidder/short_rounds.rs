@@ -97,6 +97,9 @@ fn only_the_changes_of_a_listing_are_sent_and_two_cheaters_hide_no_load() {
             bytes_by_round.push(std::mem::take(&mut *bytes.lock()));
         }
         let whole = bytes_by_round[0];
-        assert!(bytes_by_round[1..].iter().all(|it| *it < whole / 10), "{bytes_by_round:?}");
+        assert!(
+            bytes_by_round[1..].iter().all(|it| *it < whole / 10),
+            "{bytes_by_round:?}"
+        );
     });
 }

@@ -221,7 +221,8 @@ fn any_number_of_withdrawals_is_saved_before_a_close_by_hand() {
         let wins = wins_of(exchange, &carrier).await;
         assert!(
             wins.first() == Some(&40),
-            "a withdrawal has missed a close by hand: {:?}", wins.first()
+            "a withdrawal has missed a close by hand: {:?}",
+            wins.first()
         );
         assert_saved(Ok(tickets)).await;
     });
