@@ -57,8 +57,8 @@ impl Intake {
             } else if !self.is_in_time(read_at) {
                 self.put_off(sheet.header.party, sheet.id());
                 self.keep_late_sheet(sheet, ledger);
-            } else if let Some(mark) = sheet.header.series().parting {
-                self.hold_parting_sheet(sheet, mark, ledger);
+            } else if let Some(number) = sheet.header.series().parting {
+                self.hold_parting_sheet(sheet, number, ledger);
             } else {
                 self.enter(sheet, self.roll_calls.next(), ledger);
             }

@@ -11,6 +11,7 @@ use bulkhead_protocol::{
     account::{DEVICES_MAX, KeyBytes},
     ledger::Ledger,
     limits::PARTING_SHEETS_A_PROCESS,
+    series::PartingNumber,
     sheet::{CheckedSheet, Refusal},
     versions::Mark,
 };
@@ -32,6 +33,7 @@ struct OfProcess {
 
 struct Held {
     sheet: CheckedSheet,
+    serial: u64,
     /// The number of the first roll call after it came.
     roll_call: u64,
 }
@@ -48,7 +50,7 @@ impl PartingSheets {
             sheets.push(held);
         }
         // A repeat of an earlier one may come last.
-        sheets.sort_by_key(|it| Reverse(it.sheet.header.highest_version()));
+        sheets.sort_by_key(|it| Reverse(it.serial));
         sheets.truncate(PARTING_SHEETS_A_PROCESS);
         processes.push_back(OfProcess { mark, sheets });
         if processes.len() > DEVICES_MAX {
@@ -59,7 +61,7 @@ impl PartingSheets {
 
 impl Intake {
     /// For a sheet that has come from its bidder in time.
-    pub(crate) fn hold_parting_sheet(&mut self, sheet: CheckedSheet, mark: Mark, ledger: &Ledger) {
+    pub(crate) fn hold_parting_sheet(&mut self, sheet: CheckedSheet, number: PartingNumber, ledger: &Ledger) {
         let summary = Summary::of(&sheet, self.store.shards);
         let objection = self.objection(&summary, &self.book.usage, ledger);
         self.waiting.add(summary.party, sheet.id());
@@ -68,7 +70,12 @@ impl Intake {
         self.refuse(summary.party, vec![sheet.id()], reason);
         if objection.is_none() {
             let roll_call = self.roll_calls.next();
-            self.parting.hold(mark, Held { sheet, roll_call });
+            let held = Held {
+                sheet,
+                serial: number.serial,
+                roll_call,
+            };
+            self.parting.hold(number.process, held);
             self.call_roll(ledger);
         }
     }
@@ -81,7 +88,7 @@ impl Intake {
         if held.is_empty() {
             return;
         }
-        for Held { sheet, roll_call } in held {
+        for Held { sheet, roll_call, .. } in held {
             self.enter(sheet, roll_call, ledger);
         }
         self.sign_sightings(ledger);

@@ -42,9 +42,16 @@ pub struct Series {
     /// Whether it may take one of its key's [last sheets](crate::limits::LAST_RESORT_SHEETS). It only withdraws.
     pub is_last_resort: bool,
     /// Set on a sheet of last resort that is to be taken only at the close, unless this process has signed later ones.
-    pub parting: Option<Mark>,
+    pub parting: Option<PartingNumber>,
     /// Only in a sheet without rows, which nothing replaces.
     pub tombstones: Vec<Tombstone>,
+}
+
+/// Which of a process's parting sheets in one window this is. Versions cannot tell, since each slot has its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartingNumber {
+    pub process: Mark,
+    pub serial: u64,
 }
 
 static NO_SERIES: Series = Series {

@@ -194,7 +194,8 @@ impl Fates {
     /// A new parting sheet is about to be sent in the window. Operators hold only the last one beside it.
     pub fn shelve_parting_sheets(&mut self, window: Window, mark: Mark) {
         let is_own_parting = |it: &&mut Pending| {
-            it.sheet.window() == window && it.sheet.sheet.header.series().parting == Some(mark)
+            let number = it.sheet.sheet.header.series().parting;
+            it.sheet.window() == window && number.is_some_and(|it| it.process == mark)
         };
         let latest_first = self.pending.values_mut().rev().filter(is_own_parting);
         for pending in latest_first.skip(PARTING_SHEETS_A_PROCESS - 1) {

@@ -243,7 +243,7 @@ impl Bidding {
         }
         let range = self.ranges.ours(me.shard(window));
         let merged = merger.sign(range, &self.register, &rule.program, context);
-        if merger.is_parting {
+        if merger.parting_serial.is_some() {
             tracing::info!(path = "parting-sheet", "withdrawals wait for room");
             self.fates.shelve_parting_sheets(window, range.mark);
         } else {

@@ -13,7 +13,7 @@ use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{
     limits::FREE_WITHDRAWALS,
     motion::Program,
-    series::{Series, TOMBSTONES_MAX},
+    series::{PartingNumber, Series, TOMBSTONES_MAX},
     sheet::{Bid, SHEET_BYTES_MAX, SheetId},
     versions::VersionRange,
 };
@@ -46,7 +46,7 @@ pub(in crate::bidding) struct Merger {
     pub(super) is_full: bool,
     pub(super) urgency: Urgency,
     /// Set if it is to be taken only at the close. It then stands in for no sheet.
-    pub is_parting: bool,
+    pub parting_serial: Option<u64>,
     epoch: SeedEpoch,
     subjects: BTreeSet<Subject>,
     series: Series,
@@ -88,7 +88,7 @@ impl Merger {
             is_outranked: false,
             is_full: false,
             urgency,
-            is_parting: false,
+            parting_serial: None,
             epoch: first.sheet.header.seed_epoch(),
             subjects: BTreeSet::new(),
             series: Series::default(),
@@ -159,11 +159,11 @@ impl Merger {
         self.subjects.iter().copied().chain(floor)
     }
 
-    pub(super) fn as_parting(&self) -> Self {
+    pub(super) fn as_parting(&self, serial: u64) -> Self {
         Self {
             followed: Vec::new(),
             is_outranked: false,
-            is_parting: true,
+            parting_serial: Some(serial),
             subjects: self.subjects.clone(),
             series: self.series.clone(),
             ..*self
@@ -186,7 +186,10 @@ impl Merger {
         let mut header = signer.header(self.window, self.epoch);
         header.set_series(Series {
             is_last_resort: true,
-            parting: self.is_parting.then_some(range.mark),
+            parting: self.parting_serial.map(|serial| PartingNumber {
+                process: range.mark,
+                serial,
+            }),
             disowns: self.series.disowns || header.series().disowns,
             ..self.series.clone()
         });

@@ -194,7 +194,7 @@ impl Merging {
     ) {
         let backlog = self.windows.entry(merger.window).or_default();
         self.has_news = true;
-        if merger.is_parting {
+        if merger.parting_serial.is_some() {
             return backlog.parting.note_signed(merger, context.now);
         }
         backlog.last = Some(Merged {

@@ -15,6 +15,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 pub(super) struct Parting {
     /// What the last one withdraws, under versions above those of all that waits.
     said: BTreeSet<Subject>,
+    signed: u64,
     not_before: Instant,
 }
 
@@ -29,11 +30,12 @@ impl Parting {
     /// The sheet to send while this one waits, and when. `None` if the last has said it all.
     pub fn next(&self, waiting: &Merger) -> Option<(Merger, Instant)> {
         let is_said = waiting.withdrawn().all(|it| self.said.contains(&it));
-        (!is_said).then(|| (waiting.as_parting(), self.not_before))
+        (!is_said).then(|| (waiting.as_parting(self.signed), self.not_before))
     }
 
     pub fn note_signed(&mut self, merger: &Merger, now: Instant) {
         self.said = merger.withdrawn().collect();
+        self.signed += 1;
         self.not_before = now + PAUSE;
     }
 }
