@@ -7,10 +7,8 @@ Two promises bound the design. Every folder of a party tells the same events und
 | option | against it |
 | --- | --- |
 | An event for each auction | A carrier with 600 bids a round would keep a receiver of single events busy for a minute, and its next awards would wait |
-| From the party's own sheets | A round trip before each award is told. While a round is fresh, operators also show sheets that were late, so two folders could differ |
-| **One event a round, from the results that concern the party** | It cannot tell a party that a parameter has invited from one that has bid, so the event covers both |
-
-It comes last on its page, so no other event's id has changed. A folder that reads every result asks once more for its own.
+| One event a round, from the results that concern the party | This was built first, and the independent check found it wrong twice. A limit of trucks is a line in the round's first auction, which was then called lost. And a new folder skips the rounds in which its party has won nothing, so it lacked the event. To read them all would undo the ten seconds of a year's catching up |
+| **A notice to the webhook, from the results and the party's own bids** | It tells only of rounds that are decided while the agent runs. A program that asks has the results and its bids |
 
 ## A new load
 What a folder follows is its own choice, so this cannot be an event. A program that asks has the listing already. So only a webhook gets it, as a notice that waits for no event and is dropped when its round closes.

@@ -146,7 +146,7 @@ class ADaysTrade(unittest.TestCase):
             self.assertIn("630.00", party.ask("export_awards"))
         told = {
             self.shipper: {"award.offered", "award.dropped", "award.made", "load.awarded", "load.cancelled", "load.expired"},
-            self.loser: {"award.offered", "award.dropped", "bids.lost"},
+            self.loser: {"award.offered", "award.dropped"},
         }
         for party, types in told.items():
             until(lambda party=party, types=types: {it.type_ for it in party.ask("list_events")} == types)

@@ -63,6 +63,9 @@ struct NewWebhook {
     /// Also send `loads.listed` when a round has new loads that this folder follows.
     #[serde(default)]
     new_loads: bool,
+    /// Also send `bids.lost` when a round is decided in which some of the party's bids have not won.
+    #[serde(default)]
+    lost_bids: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -73,6 +76,7 @@ struct WebhookStatus {
     /// Null if each request is one event.
     batch: Option<usize>,
     new_loads: bool,
+    lost_bids: bool,
     /// The id of the last event that the receiver has taken, or is not to get.
     delivered: u64,
     /// Why the last attempt failed. Null if it did not.
@@ -88,6 +92,7 @@ fn webhook_status(context: &AgentContext) -> Option<WebhookStatus> {
         secret: format!("whsec_{}", BASE64_STANDARD.encode(endpoint.secret)),
         batch: endpoint.wishes.batch.map(NonZeroUsize::get),
         new_loads: endpoint.wishes.new_loads,
+        lost_bids: endpoint.wishes.lost_bids,
         delivered: state.market.delivered.unwrap_or(0).min(latest),
         failure: context.webhook_failure.lock().clone(),
     })
@@ -164,12 +169,17 @@ async fn put_webhook(
         after,
         batch,
         new_loads,
+        lost_bids,
     } = serde_json::from_slice(&body).map_err(|error| Problem::invalid(error.to_string()))?;
     check_url(&url).map_err(Problem::invalid)?;
     if batch.is_some_and(|it| it.get() > PAGE_EVENTS) {
         return Err(Problem::invalid("a batch has 1,000 events at most"));
     }
-    let wishes = Wishes { batch, new_loads };
+    let wishes = Wishes {
+        batch,
+        new_loads,
+        lost_bids,
+    };
     context.check_position(after.unwrap_or(0))?;
     #[cfg(not(target_family = "wasm"))]
     let user = super::serve::loopback::listening_user(&url);

@@ -14,6 +14,7 @@ mod dropping;
 mod feed;
 mod listing;
 pub mod loads;
+pub mod lost_bids;
 pub mod networks;
 mod news;
 mod other_versions;

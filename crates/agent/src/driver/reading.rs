@@ -232,12 +232,6 @@ impl Bidder {
                     .await?,
             );
         }
-        let names_winners = events::names_winners(self.interface(), &self.description, results);
-        let mut own = None;
-        // Every folder of the party tells the same, whatever else it reads.
-        if names_winners && self.focus != Focus::OWN {
-            own = Some(self.fetch_with(window, &Focus::OWN).await?.0);
-        }
         let due_ms = || self.time_of(window).unix_micros / 1_000;
         let seconds = results.closed_ms.unwrap_or_else(due_ms) / 1_000;
         let mut reading = Reading::default();
@@ -252,7 +246,6 @@ impl Bidder {
                 })?,
                 results,
                 offers: offers.as_ref(),
-                own: names_winners.then(|| own.as_ref().unwrap_or(results)),
                 loads: &state.market.loads,
             };
             (told.as_lost(), told.events())
@@ -364,7 +357,7 @@ impl Bidder {
         }
     }
 
-    async fn kept_results(&self, window: Window) -> Option<Results> {
+    pub(super) async fn kept_results(&self, window: Window) -> Option<Results> {
         let page = Page::stage(window.round, window.stage);
         self.kept(self.shelf_of_results(), page).await
     }

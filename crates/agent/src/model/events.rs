@@ -2,7 +2,7 @@
 
 use super::{
     awards::Award,
-    confirming::{Confirming, OFFERED, WINNER, known_party},
+    confirming::{Confirming, OFFERED, WINNER},
     export,
     loads::{Load, LoadState, Loads},
     page::{Page, Source},
@@ -42,9 +42,6 @@ pub enum News {
     /// The stage that would have decided an offer is lost.
     #[serde(rename = "award.unknown")]
     AwardUnknown(Award),
-    /// The party has not won these auctions. One event has all of a round's, so that no award waits behind them.
-    #[serde(rename = "bids.lost")]
-    BidsLost(LostBids),
     #[serde(rename = "load.awarded")]
     LoadAwarded(Load),
     #[serde(rename = "load.expired")]
@@ -76,24 +73,6 @@ pub struct LostRound {
     pub stage: u8,
 }
 
-/// The auctions of a round that a party has bid in, or that have invited it by a parameter, and that it has not won.
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct LostBids {
-    /// Of the close.
-    pub time: String,
-    pub deployment: String,
-    pub round: u64,
-    pub auctions: Vec<LostBid>,
-}
-
-/// It may have gone to another, or stayed unsold.
-#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct LostBid {
-    pub auction: u32,
-    /// If it was a load's auction: the load's id.
-    pub load: Option<u64>,
-}
-
 /// One stage of one round, with all that its events follow from.
 pub struct Stage<'a> {
     pub rule: &'a Description,
@@ -105,16 +84,7 @@ pub struct Stage<'a> {
     pub results: &'a Results,
     /// If this stage decides offers: the results that made them.
     pub offers: Option<&'a Results>,
-    /// If this stage [names the winners](names_winners): those of the results that concern the party.
-    pub own: Option<&'a Results>,
     pub loads: &'a Loads,
-}
-
-/// Whether a bidder learns at this stage that it has won or lost.
-pub fn names_winners(interface: &Interface, rule: &Description, results: &Results) -> bool {
-    let is_final = known_party(interface, WINNER).is_some_and(|it| it.stage == results.stage);
-    // Earlier releases told of no lost bid, and their rounds keep the events that they had.
-    is_final && results.closed_ms.is_some() && rule.inputs.iter().any(|it| it.mine)
 }
 
 /// `subject` tells it from everything else that the party is told.
@@ -215,7 +185,7 @@ pub fn as_first_told(events: Vec<Event>, told: Vec<Event>) -> Vec<Event> {
 }
 
 impl Stage<'_> {
-    /// Offers and drops come before awards, and lost bids last. They have no ids yet.
+    /// Offers and drops come before awards. They have no ids yet.
     pub fn events(&self) -> Vec<Event> {
         let party = &self.rule.party;
         let offers = self.offers.iter().flat_map(|it| &it.auctions);
@@ -240,29 +210,7 @@ impl Stage<'_> {
         };
         let awards = results.filter(|it| is_award_under(self.interface, self.rule, it));
         events.extend(self.tell("", awards, News::AwardMade));
-        events.extend(self.lost_bids());
         events
-    }
-
-    fn lost_bids(&self) -> Option<Event> {
-        let party = &self.rule.party;
-        let is_lost = |it: &&AuctionResult| {
-            !it.is_of(self.interface, party) && !is_award_under(self.interface, self.rule, it)
-        };
-        let lost = self.own?.auctions.iter().filter(is_lost);
-        let auctions = Vec::from_iter(lost.map(|it| LostBid {
-            auction: it.auction,
-            load: it.load,
-        }));
-        (!auctions.is_empty()).then(|| {
-            let bids = LostBids {
-                time: self.time.clone(),
-                deployment: self.rule.deployment.clone(),
-                round: self.results.round,
-                auctions,
-            };
-            Event::new(party, &format!("bids-{}", self.name), News::BidsLost(bids))
-        })
     }
 
     pub fn as_lost(&self) -> LostRound {

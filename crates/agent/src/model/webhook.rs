@@ -21,6 +21,7 @@ pub struct Wishes {
     /// Each request is a list of up to so many.
     pub batch: Option<NonZeroUsize>,
     pub new_loads: bool,
+    pub lost_bids: bool,
 }
 
 impl Endpoint {

@@ -53,7 +53,7 @@ fn a_folder_that_is_restored_or_new_resumes_at_any_id_that_another_has_given() {
             }
             market.close(16).await;
             trade(&mut market, &shipper, &carrier).await;
-            let parties = [(SHIPPER, &shipper, 24), (CARRIER, &carrier, 20)];
+            let parties = [(SHIPPER, &shipper, 24), (CARRIER, &carrier, 16)];
             for ((party, first, count), backup) in parties.into_iter().zip(backups) {
                 let events = first.events_after(0).await;
                 let awards = first.stream("awards/stream?after=0").await;
@@ -345,7 +345,7 @@ fn through_faults_each_reader_gets_what_an_undisturbed_folder_has_once_and_in_or
                     is_over.set(true);
                 };
                 let (of_shipper, of_carrier, ()) = futures::join!(follow(0), follow(1), trading);
-                assert_eq!((of_shipper.len(), of_carrier.len()), (30, 25), "{seed}");
+                assert_eq!((of_shipper.len(), of_carrier.len()), (30, 20), "{seed}");
                 assert_eq!(
                     told(&of_shipper),
                     told(&shipper.events_after(0).await),

@@ -162,14 +162,13 @@ fn a_carrier_hears_of_each_new_load_on_its_lanes_once_and_of_its_lost_bids() {
     let folder = TempDir::new().unwrap();
     let cluster = folder.path();
     let _operators = Running::up(bulkhead(
-        "up {} {} --members 3",
+        "up {} {} --members 2",
         &[&cluster, &example("freight")],
     ));
-    let agents = ["shipper-0", "carrier-0", "carrier-1", "carrier-2"];
+    let agents = ["shipper-0", "carrier-0", "carrier-1"];
     let agents = agents.map(|it| Agent::at(cluster.join("bidders").join(it)));
-    let [shipper, winner, loser, idle] = &agents;
-    let _running = [shipper, winner, idle].map(Agent::start);
-    let running = loser.start();
+    let [shipper, winner, loser] = &agents;
+    let _running = agents.each_ref().map(Agent::start);
     let ask = |agent: &Agent, request: &str, body: Json| {
         let (status, answer) = agent.ask(request, &body.to_string());
         assert_eq!(status, 200, "{answer}");
@@ -185,7 +184,8 @@ fn a_carrier_hears_of_each_new_load_on_its_lanes_once_and_of_its_lost_bids() {
         "PUT /v1/following",
         json!({"origin": ["Norfolk, VA"]}),
     );
-    let webhook = json!({"url": url, "after": 0, "batch": 100, "new_loads": true});
+    let webhook =
+        json!({"url": url, "after": 0, "batch": 100, "new_loads": true, "lost_bids": true});
     ask(loser, "PUT /v1/webhook", webhook);
 
     // The list also has the auction that takes the carrier's fleet, whatever its lane.
@@ -204,14 +204,25 @@ fn a_carrier_hears_of_each_new_load_on_its_lanes_once_and_of_its_lost_bids() {
     assert_eq!(first_loads.as_array().unwrap().len(), 2);
 
     let contested = &first_loads[0];
-    for (carrier, linehaul) in [(winner, "$500"), (loser, "$600")] {
-        let offer = json!({
+    let offer = |linehaul| {
+        json!({
             "linehaul": linehaul, "fuel": "0.10", "transit": 24, "trailer": "Van", "payload": 45000,
             "available": "2099-03-01",
-        });
-        let bids = json!([{"auction": contested["auction"], "value": offer}]);
+        })
+    };
+    for (carrier, linehaul) in [(winner, "$500"), (loser, "$600")] {
+        let bids = json!([{"auction": contested["auction"], "value": offer(linehaul)}]);
         ask(carrier, "POST /v1/rounds/1/bids/offers", bids);
     }
+    // Neither a limit of trucks nor a withdrawn bid is lost.
+    ask(
+        loser,
+        "PUT /v1/rounds/1/bids/fleet/0/0",
+        json!({"trucks": 5}),
+    );
+    let other = format!("/v1/rounds/1/bids/offers/{}/0", first_loads[1]["auction"]);
+    ask(loser, &format!("PUT {other}"), offer("$500"));
+    assert_eq!(loser.ask(&format!("DELETE {other}"), "").0, 200);
     post(&[3, 11]);
     let mut posts = [next_post(), next_post()];
     posts.sort_by_key(|it| it["type"].to_string());
@@ -228,49 +239,6 @@ fn a_carrier_hears_of_each_new_load_on_its_lanes_once_and_of_its_lost_bids() {
     assert_eq!([old.len(), new.len()], [1, 1]);
     assert_eq!(notice["data"]["auctions"], json!(new));
 
-    let won = winner.until("/v1/events", |it| it[0].is_object());
-    assert_eq!(
-        (&won[0]["type"], &won[1]),
-        (&json!("award.made"), &Json::Null)
-    );
-    idle.until("/v1/rounds/1/results", |it| it[0].is_object());
-    assert_eq!(idle.ask("GET /v1/events", "").1, json!([]));
-    drop(running);
-    loser.lose_folder();
-    let _running = loser.start();
-    assert_eq!(
-        loser.until("/v1/events", |it| it[0].is_object()),
-        json!([lost])
-    );
-}
-
-#[test]
-fn a_folder_that_reads_every_result_has_lost_only_where_it_has_bid() {
-    let _turn = Turn::take();
-    let folder = TempDir::new().unwrap();
-    let cluster = folder.path();
-    let _operators = Running::up(bulkhead("up {} {}", &[&cluster, &example("lane")]));
-    let shipper = Agent::at(cluster.join("bidders/shipper-0"));
-    let _shipping = shipper.start();
-    let lane = |it| json!({"reference": it, "parameters": {"miles": 500}, "inputs": {"terms": {"reserve": 90000, "max_transit": 48}}});
-    let loads = json!(["A", "B"].map(lane)).to_string();
-    assert_eq!(shipper.ask("POST /v1/loads", &loads).0, 200);
-    close(cluster, "lane");
-    let carrier = Agent::at(cluster.join("bidders/carrier-0"));
-    let _running = carrier.serve(&mut bulkhead("agent {} --all", &[&carrier.home]));
-    carrier.until("/v1/rounds/1/auctions", |it| it[1].is_object());
-    let bids = json!([{"auction": 1, "value": {"linehaul": 150000, "fuel": 40, "transit": 30}}])
-        .to_string();
-    let (status, answer) = carrier.ask("POST /v1/rounds/1/bids/offers", &bids);
-    assert_eq!(status, 200, "{answer}");
-    close(cluster, "lane");
-
-    let results = carrier.until("/v1/rounds/1/results", |it| it[0].is_object());
-    assert!(results[0]["auctions"].as_array().unwrap().len() > 1);
-    let events = carrier.until("/v1/events", |it| it[0].is_object());
-    let load = &results[0]["auctions"][1]["load"];
-    assert_eq!(
-        events[0]["data"]["auctions"],
-        json!([{"auction": 1, "load": load}])
-    );
+    // They are notices, so a folder that was away has the same events.
+    assert_eq!(loser.ask("GET /v1/events", "").1, json!([]));
 }

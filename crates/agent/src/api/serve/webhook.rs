@@ -4,7 +4,7 @@
 //! the last one's events can come again, and none comes after a later one, unless the folder has learnt of it only then.
 //! No redirect or proxy is followed.
 
-mod new_loads;
+mod notices;
 
 use super::loopback;
 use crate::{
@@ -166,7 +166,7 @@ pub async fn deliver(context: &AgentContext) -> Result<Infallible> {
     tokio::select! {
         biased;
         outcome = deliver_events(context) => outcome,
-        outcome = new_loads::announce(context) => outcome,
+        outcome = notices::announce(context) => outcome,
     }
 }
 

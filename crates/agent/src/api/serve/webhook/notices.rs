@@ -1,12 +1,13 @@
-//! Telling the receiver of new loads on the lanes that this folder follows.
+//! Telling the receiver of new loads on the lanes that this folder follows, and of lost bids.
 //!
-//! What a folder follows is its own choice, and a load matters only while it takes bids. So these notices are not
-//! among the events, which every folder of a party has alike and for good. They wait for no event, and hold none up.
+//! Every folder of a party has the same events, and finds them by the chain of its awards and ends. But what a folder
+//! follows is its own choice, and a lost bid is in no chain. So these are *notices*: they tell of what the agent sees
+//! while it runs, wait for no event, and hold none up.
 
 use super::{Message, PAUSE_MIN, Sender};
 use crate::{
     api::events::PAGE_EVENTS,
-    driver::{AgentContext, Bidder, ListSource},
+    driver::{AgentContext, Bidder, ListSource, lost_bids::LostBid},
     model::{events::key_of, program::Auction, state::State, webhook::Endpoint},
 };
 use anyhow::Result;
@@ -18,20 +19,32 @@ use tokio::time::sleep;
 const TOLD_MAX: usize = 500_000;
 
 #[derive(Serialize)]
-#[serde(tag = "type", rename = "loads.listed")]
 struct Notice<'a> {
     key: String,
-    data: NewLoads<'a>,
+    #[serde(flatten)]
+    subject: Subject<'a>,
 }
 
 #[derive(Serialize)]
-struct NewLoads<'a> {
-    round: u64,
-    auctions: &'a [Auction],
+#[serde(tag = "type", content = "data")]
+enum Subject<'a> {
+    #[serde(rename = "loads.listed")]
+    NewLoads { round: u64, auctions: &'a [Auction] },
+    #[serde(rename = "bids.lost")]
+    LostBids { round: u64, auctions: &'a [LostBid] },
+}
+
+impl Notice<'_> {
+    fn message(&self, endpoint: &Endpoint) -> Result<Message> {
+        Message::of(endpoint, slice::from_ref(self), |it| &it.key)
+    }
 }
 
 fn receiver_of(state: &State) -> Option<Endpoint> {
-    state.webhook.clone().filter(|it| it.wishes.new_loads)
+    state
+        .webhook
+        .clone()
+        .filter(|it| it.wishes.new_loads || it.wishes.lost_bids)
 }
 
 /// Ends only if a notice cannot be written.
@@ -43,12 +56,50 @@ pub async fn announce(context: &AgentContext) -> Result<Infallible> {
         tokio::select! {
             biased;
             () = context.store.until(is_changed) => {}
-            outcome = announce_to(context, &endpoint) => return outcome,
+            outcome = tell_of_new_loads(context, &endpoint), if endpoint.wishes.new_loads => return outcome,
+            outcome = tell_of_lost_bids(context, &endpoint), if endpoint.wishes.lost_bids => return outcome,
         }
     }
 }
 
-async fn announce_to(context: &AgentContext, endpoint: &Endpoint) -> Result<Infallible> {
+async fn tell_of_lost_bids(context: &AgentContext, endpoint: &Endpoint) -> Result<Infallible> {
+    let mut sender = Sender::new(endpoint);
+    let mut untold = None;
+    let mut bidders = context.bidder.subscribe();
+    loop {
+        let bidder = bidders.borrow_and_update().clone();
+        let telling = async {
+            let Some(bidder) = bidder else {
+                return std::future::pending().await;
+            };
+            let untold = untold.get_or_insert_with(|| bidder.first_undecided_round());
+            for round in bidder.decided_rounds(*untold).await {
+                let Ok(auctions) = &bidder.lost_bids(round).await else {
+                    sleep(PAUSE_MIN).await;
+                    break;
+                };
+                if !auctions.is_empty() {
+                    let subject = format!("bids/{}", bidder.round_state(round).key);
+                    let notice = Notice {
+                        key: key_of(&bidder.description.party, &subject),
+                        subject: Subject::LostBids { round, auctions },
+                    };
+                    let message = notice.message(endpoint)?;
+                    sender.send_until_taken(context, endpoint, &message).await;
+                }
+                *untold = round + 1;
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            biased;
+            _ = bidders.changed() => {}
+            outcome = telling => outcome?,
+        }
+    }
+}
+
+async fn tell_of_new_loads(context: &AgentContext, endpoint: &Endpoint) -> Result<Infallible> {
     let mut announcer = Announcer {
         context,
         endpoint,
@@ -108,9 +159,9 @@ impl Announcer<'_> {
             let subject = format!("listed/{}/{loads:?}", bidder.round_state(round).key);
             let notice = Notice {
                 key: key_of(&bidder.description.party, &subject),
-                data: NewLoads { round, auctions },
+                subject: Subject::NewLoads { round, auctions },
             };
-            let message = Message::of(self.endpoint, slice::from_ref(&notice), |it| &it.key)?;
+            let message = notice.message(self.endpoint)?;
             self.sender
                 .send_until_taken(self.context, self.endpoint, &message)
                 .await;
