@@ -226,6 +226,18 @@ async fn delay_sheets(cluster: &Cluster, close: Time, period: Duration) {
 }
 
 fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
+    let is_punctual = matches!(trouble, Trouble::StraddlingSheets);
+    count_with(name, hop, shards, trouble, is_punctual)
+}
+
+/// Bidders that are not punctual race the close.
+fn count_with(
+    name: &str,
+    hop: Duration,
+    shards: u16,
+    trouble: Trouble,
+    is_punctual: bool,
+) -> Count {
     let workload = Arbitrary {
         rounds: ROUND + 1,
         auctions: 4,
@@ -238,7 +250,7 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
     exchange.period = Duration::from_secs(4) + 60 * hop;
     let period = exchange.period;
     let has_straddling_sheets = matches!(trouble, Trouble::StraddlingSheets);
-    scenario.punctual = has_straddling_sheets;
+    scenario.punctual = is_punctual;
 
     let seen = Arc::new(Mutex::new(Observations::default()));
     let shared = seen.clone();
@@ -358,8 +370,10 @@ fn two_cheaters_who_void_their_holds_add_one_trip_through_the_log() {
 
 #[test]
 fn a_leader_that_stalls_adds_less_than_five_hops() {
-    let hops = count("one stalls", HOP, 1, Trouble::Stalling(1)).hops;
-    // Bidders race the close here, so a seal may wait for the last words.
+    let hops = count_with("one stalls", HOP, 1, Trouble::Stalling(1), true).hops;
+    assert!((FIVE_HOPS..10.0).contains(&hops));
+    let hops = count("one stalls after a race", HOP, 1, Trouble::Stalling(1)).hops;
+    // A seal may then wait for the last words.
     assert!((FIVE_HOPS..SIX_HOPS + 4.5).contains(&hops));
 }
 
