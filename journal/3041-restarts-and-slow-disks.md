@@ -31,3 +31,6 @@ The figure is the shorter of the last two flushes, or the age of one that is und
 A block now takes three flushes, 12 s. The simulated round had not ended after 540 s before. With this change alone it took 147 to 159 s, of which the last close to the results took 26. The rest was a close that moved ten times.
 
 **Not done.** The last flush could overlap the clearing, if shares could leave before the block is on the disk. That would save one in five, and the argument for a [resumption](../docs/protocol/recovery.md#after-a-disaster) rests on it.
+
+**A test that held by luck.** `a_leader_that_stalls_adds_less_than_five_hops` failed at 10.1 hops, and we first blamed the longer margin. But without this change it took 9.4 under its own schedule, and 10.4 to 10.5 under three others.
+Its bidders race the close, so [a seal may wait one hop for the last words](2202-commit-first-and-check-afterwards.md). It now holds punctual bidders to ten hops, and racing ones to eleven.
