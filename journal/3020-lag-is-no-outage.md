@@ -47,7 +47,7 @@ In the simulator, with a bare quorum that is 640 times slower and 3,054 sheets:
 | before | moved | 80 | |
 | lag, commits and `NotReady` | moved | 78 | 95,657 |
 | no repeats into a busy peer's queue | moved | 55 | 53,340 |
-| appeals | stands | about 53 | |
+| appeals | stands | 51 to 54 under three schedules | about 8,500 |
 
 The signatures alone take 39 s there. At 160 times slower with all seven, the first change was enough.
 

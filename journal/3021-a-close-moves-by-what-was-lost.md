@@ -38,3 +38,15 @@ A false suspicion at the close now costs one heartbeat. So heartbeats come at ev
 
 Two fast clocks beside two cheaters look just like four right ones beside a slow one and two cheaters. A worker whose clock three peers bear out and three belie now proposes 30 s at most ([1470](bugs/1470-two-fast-clocks.md)).
 If it is right, the moves go on. If not, the three right ones refute the next.
+
+## Figures
+
+From the scheduled close to the last result in the simulator, at 60 ms, in `failover` of the client's tests. Both columns have the quicker rejoining of the same release.
+
+| fault | before | now | target |
+| --- | --- | --- | --- |
+| two down, and a third's worker lost, with a spare | 17 to 21 s if the close moved | 7.1 s at most | 8 s |
+| all seven restart in the rush | the same | 8.0 s at most | 12 s |
+| two down, and a third's flushes take 4 s | ten moves, of 150 s in all | 36 s | 60 s |
+
+Under two other schedules the first took 10.0 and 10.6 s. The break then lasts just 2 s, so not all five see it, and the witnesses wait 3 s for the denials of the dead.

@@ -162,10 +162,12 @@ impl Bidding {
         self.merge_withdrawals(context);
         self.judge_withdrawals(context);
         self.sync_new_sheets(context);
-        let has_closed = |window: &Window| {
-            (self.calendar.as_ref()).is_some_and(|it| it.close_of(*window) <= context.exchange_time)
+        let has_closed = |window: Window| {
+            (self.calendar.as_ref()).is_some_and(|it| it.close_of(window) <= context.exchange_time)
         };
-        self.fates.resends.set_closed(self.open.filter(has_closed));
+        self.fates
+            .resends
+            .set_open(self.open, self.open.is_some_and(has_closed));
         self.fates.resend_due(context);
     }
 

@@ -53,8 +53,10 @@ pub(super) struct Resends {
 #[derive(Clone)]
 struct Pace {
     is_overloaded: bool,
-    /// The first window that is not known to be agreed, if its close has passed.
-    closed: Option<Window>,
+    /// The first window that is not known to be agreed.
+    open: Option<Window>,
+    /// Whether its close has passed.
+    has_closed: bool,
     pause_max: Duration,
     answers: BTreeMap<OperatorId, TimedAnswer>,
 }
@@ -95,6 +97,7 @@ struct Clock<'a> {
     answer_time: Duration,
     /// Then a probe without an answer says nothing of its sheet.
     expects_silence: bool,
+    is_agreed: bool,
 }
 
 impl Pace {
@@ -124,7 +127,8 @@ impl Pace {
         Clock {
             context,
             pause_max: self.pause_max,
-            expects_silence: self.is_overloaded || self.closed == Some(window),
+            expects_silence: self.is_overloaded || (self.has_closed && self.open == Some(window)),
+            is_agreed: Some(window) < self.open,
             answer_time: recent.map_or(Duration::ZERO, |it| it.least),
         }
     }
@@ -148,7 +152,8 @@ impl Default for Resends {
             lines: BTreeMap::new(),
             pace: Pace {
                 is_overloaded: false,
-                closed: None,
+                open: None,
+                has_closed: false,
                 pause_max: timing::RESEND_MAX,
                 answers: BTreeMap::new(),
             },
@@ -166,8 +171,9 @@ impl Resends {
         self.pace.is_overloaded = is_overloaded;
     }
 
-    pub fn set_closed(&mut self, window: Option<Window>) {
-        self.pace.closed = window;
+    pub fn set_open(&mut self, window: Option<Window>, has_closed: bool) {
+        self.pace.open = window;
+        self.pace.has_closed = has_closed;
     }
 
     /// `change` gives the earliest time that it has set.
@@ -380,11 +386,9 @@ impl Line {
                 .put_off
                 .iter()
                 .filter(|it| !self.unanswered.contains(it));
-            let earlier = if clock.expects_silence {
-                0
-            } else {
-                self.probes
-            };
+            // Once its window is agreed, any sheet gets an answer.
+            let is_one_enough = clock.expects_silence || clock.is_agreed;
+            let earlier = if is_one_enough { 0 } else { self.probes };
             let latest_first = put_off.chain(&self.unanswered).rev().copied();
             sheets.extend(latest_first.filter(&is_pending).take(earlier as usize + 1));
             self.probes = if sheets.is_empty() {

@@ -135,7 +135,7 @@ fn lose_a_worker_with_two_down(lose: fn(&Machine)) {
             };
             let wait = rush.bid_during(fault).await;
             println!("lost at {millis} ms: results after {wait:?}");
-            assert!(wait < 30 * SECOND, "lost at {millis} ms: {wait:?}");
+            assert!(wait < 15 * SECOND, "lost at {millis} ms: {wait:?}");
         });
     }
 }
@@ -240,7 +240,7 @@ fn all_seven_restart() {
             };
             let wait = rush.bid_during(fault).await;
             println!("killed at {millis} ms: results after {wait:?}");
-            assert!(wait < 30 * SECOND, "killed at {millis} ms: {wait:?}");
+            assert!(wait < 12 * SECOND, "killed at {millis} ms: {wait:?}");
         });
     }
 }
@@ -258,7 +258,7 @@ fn with_two_down_a_thirds_flushes_take_four_seconds() {
             };
             let wait = rush.bid_during(fault).await;
             println!("operator {operator}: results after {wait:?}");
-            assert!(wait < 600 * SECOND, "operator {operator}: {wait:?}");
+            assert!(wait < 60 * SECOND, "operator {operator}: {wait:?}");
         });
     }
 }
