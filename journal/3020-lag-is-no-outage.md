@@ -51,6 +51,8 @@ In the simulator, with a bare quorum that is 640 times slower and 3,054 sheets:
 
 The signatures alone take 39 s there. At 160 times slower with all seven, the first change was enough.
 
+With a single sheet in each probe from the close on, the repeats at 160 times slower fell from 22% of the sendings to 5%.
+
 On a quiet machine, one run each, without the change to probes after the close:
 
 | run | saved | refused | the round's close | results, s | repeats |
