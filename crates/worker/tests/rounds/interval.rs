@@ -277,10 +277,21 @@ fn no_sheet_is_left_in_a_socket_at_the_close() {
 /// The first sheet of each carrier reaches its sockets 100 ms before the close, and the second just after it.
 #[test]
 fn nor_by_workers_that_stand_still_over_the_close_which_take_no_later_one() {
+    stand_still_over_the_close(true);
+}
+
+#[test]
+fn nor_on_links_that_have_been_silent_until_then() {
+    stand_still_over_the_close(false);
+}
+
+fn stand_still_over_the_close(has_bid: bool) {
     long_round().run(38, async |site| {
         let mut crowd = crowd(site, CROWD, 7).await;
         site.at(0, -1_100).await;
-        trickle(site, &mut crowd, 1).await;
+        if has_bid {
+            trickle(site, &mut crowd, 1).await;
+        }
         site.at(0, -150).await;
         (0..7).for_each(|operator| site.worker(operator, 0).pause());
         for (version, millis) in [(2, -100), (3, 1)] {
