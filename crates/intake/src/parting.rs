@@ -61,7 +61,12 @@ impl PartingSheets {
 
 impl Intake {
     /// For a sheet that has come from its bidder in time.
-    pub(crate) fn hold_parting_sheet(&mut self, sheet: CheckedSheet, number: PartingNumber, ledger: &Ledger) {
+    pub(crate) fn hold_parting_sheet(
+        &mut self,
+        sheet: CheckedSheet,
+        number: PartingNumber,
+        ledger: &Ledger,
+    ) {
         let summary = Summary::of(&sheet, self.store.shards);
         let objection = self.objection(&summary, &self.book.usage, ledger);
         self.waiting.add(summary.party, sheet.id());
@@ -88,7 +93,10 @@ impl Intake {
         if held.is_empty() {
             return;
         }
-        for Held { sheet, roll_call, .. } in held {
+        for Held {
+            sheet, roll_call, ..
+        } in held
+        {
             self.enter(sheet, roll_call, ledger);
         }
         self.sign_sightings(ledger);
