@@ -43,3 +43,8 @@ So beyond 64 such slots in a sheet, and with no spare sheet, that bid can stand.
 
 The sheets with bids are signed as before, and never leave the process. The journal notes each one's refusal, so that a repeat of a named request gets the same answer after a restart.
 To return an error and send the withdrawals all the same was less code. But the caller would not have learnt whether they were saved.
+
+## A mistake
+
+Workers first told a process's latest parting sheets by their highest version. But each slot has its own versions, so two old sheets could outrank every later one, and the last withdrawals were lost. The test passed under two schedules of eight.
+Parting sheets now have serials, and it passes under all eight.

@@ -13,6 +13,39 @@ An urgent load should be awarded within half a minute, so rounds must be 10 s lo
 
 A wake-up is only a hint. Three are needed, so that cheaters cannot keep a market awake, and five honest operators send them. What a party has won it still learns from its news, which it reads on waking, and after ten minutes at the latest.
 
+## Only the changes of a listing
+
+A load that lasts runs again and again, and a broker fetched all of its parameters each time.
+
+| option | against it |
+| --- | --- |
+| Send the difference from the last round's page | The ledger may have forgotten that round, and a load that runs every sixth round is never in it |
+| Leave out the loads up to an id that the client names | A load that was posted ahead has a low id and is new. Each asker would need a page of its own |
+| **An outline of ids, and the rest by number** | One more round trip if there is a new load |
+
+The outline is the same for all askers, and the whole page is checked by its hash as before. With 1,000 loads of which ten change, a test holds the bytes to a tenth of the page's. It grows with the gaps among the ids, by about four bytes each.
+
+## What a round costs
+
+`benchmarks/day.py --scale 0.05 --idle 500 --rounds 120 --day 40 --seed 2` ran for 20 minutes in the test profile, on four cores of a machine that was overloaded. It has 1,000 parties, 60 ms and two dead operators, and was made before outlines.
+All 10,242 results were right, and none of 14,404 rows was refused. From the close to the next listing took 2.7 s at p99.
+
+| for one round | at night | at the top of the wave |
+| --- | --- | --- |
+| a worker | 180 ms | 750 to 800 ms, for 130 parties that woke |
+| a control node | 160 ms | 180 ms |
+| an idle agent | 6 ms, and about one read or write | the same |
+
+An idle agent that was awake took 22 ms and 32 reads and writes. So the largest cost is now the party that wakes: about 4 ms at each worker, spread over a dozen small questions with no hot spot. That has not been cut.
+
+| after day | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| a worker's MiB, and its files and folders | 86, 73 | 80, 129 | 96, 129 |
+| a control node's | 26, 19 | 29, 23 | 30, 23 |
+| an idle agent's | 12, 12 | 12, 12 | 12, 12 |
+
+A worker's memory moved between 65 and 103 MiB from the second day on. Twenty minutes cannot tell that from a slow creep, so [1462](bugs/1462-what-only-grows.md) stays open.
+
 ## The period in the budget
 
 Quotas were held to 60 s however short the period was. They are now held to the period from 10 s up. A shorter one is still taken for a trial's.
