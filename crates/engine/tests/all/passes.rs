@@ -124,12 +124,13 @@ const EXCHANGES_MAX: [u64; 72] = [
     14, 16, 15, 12, 19, 22, 14, 15, 28, 14, 16, 31, 18, 14, 29, 14, 14, 15, 12, 14, 36, 14, 17, 25,
     14, 15, 34, 14, 18, 32, 14, 14, 25, 14, 14, 22, 18, 15, 22, 14, 24, 25, 14, 16, 34, 14, 14, 28,
 ];
+/// The programs that tournaments would finish sooner. No other may lose by sharing.
+const MISJUDGED: [u64; 4] = [20, 32, 44, 68];
 
 #[test]
 fn passes_on_the_same_keys_share_their_comparisons() {
     let mut ranked = 0;
     let mut sooner = 0;
-    let mut later = 0;
     for seed in 0..72 {
         let [source, apart] = passes(seed, &HARMLESS_STEPS);
         let sharing = engine(&source, false);
@@ -142,8 +143,8 @@ fn passes_on_the_same_keys_share_their_comparisons() {
         });
         assert!(shared.exchanges <= EXCHANGES_MAX[seed as usize], "{source}");
         // The prices of the two are estimates, and may be off by a layer in each pass.
-        assert!(shared.exchanges <= apart.exchanges + 3, "{source}");
-        later += u64::from(shared.exchanges > apart.exchanges);
+        let slack = if MISJUDGED.contains(&seed) { 3 } else { 0 };
+        assert!(shared.exchanges <= apart.exchanges + slack, "{source}");
         // Without rankings, all but a few of these pairs would build the same gates.
         ranked += u64::from(shared.ands != apart.ands);
         sooner += u64::from(shared.exchanges < apart.exchanges);
@@ -152,10 +153,9 @@ fn passes_on_the_same_keys_share_their_comparisons() {
         }
     }
     // In the others, tournaments cost less.
-    assert!(ranked >= 25, "{ranked}");
+    assert!(ranked >= 27, "{ranked}");
     // Short lists and the later places of an array take as long either way.
-    assert!(sooner >= 17, "{sooner}");
-    assert!(later <= 4, "{later}");
+    assert!(sooner >= 20, "{sooner}");
 }
 
 #[test]
