@@ -9,3 +9,6 @@
    Does a worker that other programs keep slow lose its shard, and is the next round then as fast as any? Fresh pages and busy hosts cost what they do only on these VMs.
 3. **Do 980 workers still clear a round as processes, under real quotas and with two liars?** They need about 70 GB, so each operator gets one VM of eight cores.
    **Written after that run failed:** all of an operator's 140 shards shared one tunnel there. Do they clear a round on one VM of 32 cores, on loopback?
+   **Written after that one ran out of memory:** and with three VMs of eight cores for each operator?
+4. **Written after that had cleared its round: do 1,000 separate machines clear Region, with every result right, in 10 s?** Workers that share a tunnel and its losses cannot say.
+   It takes 980 workers of one core, seven control nodes and thirteen players, for two rounds of 60 s.
