@@ -12,3 +12,4 @@
    **Written after that one ran out of memory:** and with three VMs of eight cores for each operator?
 4. **Written after that had cleared its round: do 1,000 separate machines clear Region, with every result right, in 10 s?** Workers that share a tunnel and its losses cannot say.
    It takes 980 workers of one core, seven control nodes and thirteen players, for two rounds of 60 s.
+   **No more than 500 machines could be had**, so the question is put to 483 workers, seven control nodes and ten players.
