@@ -191,7 +191,7 @@ fn a_bidder_leaves_paused_workers_whose_shard_has_moved() {
 }
 
 /// Each operator's worker that has the shard.
-async fn owners(exchange: &Exchange) -> Vec<Machine> {
+pub async fn owners(exchange: &Exchange) -> Vec<Machine> {
     let mut owners = Vec::new();
     for (operator, status) in exchange.admin.statuses(Duration::from_secs(1)).await {
         let index = status.workers.iter().position(|it| !it.shards.is_empty());
@@ -267,7 +267,10 @@ fn bidders_find_the_spares_at_once_even_if_those_had_said_that_they_were_cut_off
         let (waits, last) = futures::join!(join_all(carriers.iter().map(bid)), newcomer);
         println!("saved after {waits:?} {last:?}");
         assert!(
-            waits.iter().all(|wait| *wait < Duration::from_secs(5)),
+            waits
+                .iter()
+                .chain([&last])
+                .all(|wait| *wait < Duration::from_secs(5)),
             "some bidder was slow to find the spares"
         );
     });
