@@ -63,6 +63,9 @@ class Worker:
         return [step for step in self.steps if step["name"] == name]
 
     def finished(self, name: str) -> float | None:
+        if not self.named("products"):
+            # It has taken the shard over since, or has died.
+            return None
         times = [step["at"] for step in self.named(name)]
         if name == "attested":
             # The quorum's signatures may come before its own operator's.
@@ -74,7 +77,8 @@ class Worker:
         return max(times, default=None)
 
     def last_stream(self) -> Json:
-        return self.named("a stream has finished")[-1]
+        """One that had nothing to do may start, and end, after all the others."""
+        return max(self.named("a stream has finished"), key=lambda step: (step["exchanges"] > 0, step["at"]))
 
     def clearing(self) -> tuple[float, float]:
         return self.named("began to compute")[0]["at"], self.named("computed")[-1]["at"]

@@ -13,3 +13,5 @@
 4. **Written after that had cleared its round: do 1,000 separate machines clear Region, with every result right, in 10 s?** Workers that share a tunnel and its losses cannot say.
    It takes 980 workers of one core, seven control nodes and thirteen players, for two rounds of 60 s.
    **No more than 500 machines could be had**, so the question is put to 483 workers, seven control nodes and ten players.
+5. **Does Nation count now, and does it get its results in 3 s?** Three rounds on eight workers of four cores and a spare for each of five operators, and a third operator's worker killed in the rush of a fourth.
+   Only all 40 workers show what the slowest of them costs. **Then the same on four workers, beside two liars.**
