@@ -115,6 +115,8 @@ const _: () = assert!(is_less(
 pub const LEAST_TIME_MAX: Duration = Duration::from_secs(15);
 /// For this long before a close, intake, the log and idle bidders all keep their full pace.
 pub const NEAR_CLOSE: Duration = Duration::from_secs(30);
+/// Rounds up to this long are *short*: a close is always near, and an idle party dozes through them.
+pub const SHORT_ROUND_MAX: Duration = Duration::from_secs(60);
 /// Clocks that differ by no more than this agree. An operator whose clock is further ahead goes by
 /// its peers'.
 pub const CLOCK_SKEW_MAX: Duration = Duration::from_secs(5);
@@ -122,25 +124,28 @@ pub const CLOCK_SKEW_MAX: Duration = Duration::from_secs(5);
 pub const INTAKE_TICK: Duration = Duration::from_millis(100);
 /// In the rush, counterparts send each other a heartbeat at every so many ticks.
 pub const RUSH_HEARTBEAT_TICKS: u32 = 2;
-/// If the close finds a quorum silent for this long, an outage may have begun. The operator waits
-/// to see.
+/// If the close finds a quorum silent for this long, an outage may have begun. The operator waits for the next
+/// heartbeats, which come at every tick by then. A bid is in good time if it leaves so long before the close.
+pub const LAST_MOMENT: Duration = Duration::from_millis(250);
+/// The same for a commit or an appeal that has waited for this long.
 pub const OUTAGE_SUSPECTED_AFTER: Duration = Duration::from_millis(700);
 /// A quorum that is silent for this long is an outage. A busy peer is far quicker, and distance
 /// delays heartbeats without spacing them out. Heartbeats begin this long before the rush, so that
 /// all are in touch when it starts.
 pub const OUTAGE_AFTER: Duration = Duration::from_secs(2);
-/// A worker whose ledger is behind its peers' for longer than this, or whose sheets wait longer for its
-/// disk, counts as silent from then on. In the last [`OUTAGE_AFTER`] before the close, it does so at once.
+/// Being short of cores excuses so much of one silence at most.
+pub const HANG_AFTER: Duration = Duration::from_secs(10);
+/// The least that a move leaves bidders, to dial again and resend.
+pub const TAIL_MIN: Duration = Duration::from_secs(3);
+/// A worker whose ledger is behind its peers' for longer than this counts as silent from then on. In the last
+/// [`OUTAGE_AFTER`] before the close, it does so at once.
 pub const LAG_MAX: Duration = Duration::from_secs(2);
 /// The least that a proposed close allows for the move's way through the log.
 pub const MOVE_TIME: Duration = Duration::from_secs(1);
 
 const _: () = assert!(
-    is_less(
-        INTAKE_TICK.saturating_mul(3 * RUSH_HEARTBEAT_TICKS),
-        OUTAGE_SUSPECTED_AFTER
-    ),
-    "two lost heartbeats must not delay a close"
+    is_less(INTAKE_TICK.saturating_mul(2), LAST_MOMENT),
+    "one lost heartbeat must not delay a close"
 );
 const _: () = assert!(is_less(OUTAGE_SUSPECTED_AFTER, OUTAGE_AFTER));
 const _: () = assert!(
@@ -168,6 +173,10 @@ const _: () = assert!(
         LEAST_TIME_MAX
     ),
     "within one rush, a bidder notices an outage, dials and resends"
+);
+const _: () = assert!(
+    is_less(BACKOFF_MAX, TAIL_MIN),
+    "after a short outage, a bidder dials in time"
 );
 const _: () = assert!(
     is_less(MOVE_TIME, CLOCK_SKEW_MAX),
