@@ -125,12 +125,17 @@ pub struct Habits {
     // workload that tests a rule may need more than they give. Turn it on to measure a cluster (journal 2540).
     #[arg(long)]
     real_quotas: bool,
+    /// Cut those quotas for rounds of this length, if --window stands for longer ones [default: --window]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "real_quotas")]
+    quota_period: Option<Duration>,
 }
 
 impl Habits {
     pub fn admissions(&self) -> Option<Admissions> {
-        self.real_quotas
-            .then_some(super::admin::admit_with_defaults)
+        self.real_quotas.then_some(Admissions {
+            plan: super::admin::admit_with_defaults,
+            period: self.quota_period,
+        })
     }
 
     pub fn follows_by(&self, interface: &Interface) -> Result<Option<Range<usize>>> {

@@ -90,8 +90,15 @@ pub struct Play {
     pub listener: Listener,
 }
 
+#[derive(Clone, Copy)]
+pub struct Admissions {
+    pub plan: AdmissionPlan,
+    /// The length of the rounds that the quotas are cut for, if the play's are shortened.
+    pub period: Option<Duration>,
+}
+
 /// The changes that admit these parties, in their order.
-pub type Admissions = fn(&Deployment, &[(Party, PublicKey)]) -> Result<Vec<Change>>;
+pub type AdmissionPlan = fn(&Deployment, &[(Party, PublicKey)]) -> Result<Vec<Change>>;
 
 /// Is called on the clients' own tasks, so it must be quick.
 pub type Listener = Arc<dyn Fn(Happening) + Send + Sync>;

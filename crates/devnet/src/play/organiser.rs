@@ -131,7 +131,7 @@ impl Play {
             })
         };
         // Quotas are cut to fit the period, and the clock must not start yet.
-        if let Some(period) = self.window {
+        if let Some(period) = admissions.period.or(self.window) {
             let close = self.host.wall_clock() + FAR_AHEAD;
             reschedule(Schedule {
                 round: 0,
@@ -148,7 +148,7 @@ impl Play {
             keys.iter()
                 .map(|(party, key)| (*party, key.public().clone())),
         );
-        for change in admissions(deployed, &keys)? {
+        for change in (admissions.plan)(deployed, &keys)? {
             self.admin.change(change).await?;
         }
         reschedule(Schedule::BY_HAND).await?;
