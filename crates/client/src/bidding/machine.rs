@@ -162,10 +162,12 @@ impl Bidding {
         self.merge_withdrawals(context);
         self.judge_withdrawals(context);
         self.sync_new_sheets(context);
-        let has_closed = |window: &Window| {
-            (self.calendar.as_ref()).is_some_and(|it| it.close_of(*window) <= context.exchange_time)
+        let has_closed = |window: Window| {
+            (self.calendar.as_ref()).is_some_and(|it| it.close_of(window) <= context.exchange_time)
         };
-        self.fates.resends.set_closed(self.open.filter(has_closed));
+        self.fates
+            .resends
+            .set_open(self.open, self.open.is_some_and(has_closed));
         self.fates.resend_due(context);
     }
 
@@ -243,7 +245,7 @@ impl Bidding {
         }
         let range = self.ranges.ours(me.shard(window));
         let merged = merger.sign(range, &self.register, &rule.program, context);
-        if merger.is_parting {
+        if merger.parting_serial.is_some() {
             tracing::info!(path = "parting-sheet", "withdrawals wait for room");
             self.fates.shelve_parting_sheets(window, range.mark);
         } else {
