@@ -75,6 +75,7 @@ impl Scene {
         intake.tick(&self.bench.ledger);
         for effect in intake.effects() {
             match effect {
+                Effect::MoveClose(_) if self.has_cheaters && operator >= 5 => {}
                 Effect::MoveClose(wanted) => self.submitted.push_back((due, wanted)),
                 other => intake.effects.push(other),
             }
@@ -192,14 +193,15 @@ fn workers_that_are_silent_for_want_of_cores_move_no_close() {
     }
 }
 
-/// The others lag by more than the outage takes, but the three know that they stood still.
+/// The others lag by more than the outage takes, but the one knows that it stood still. Two are dead.
 #[test]
-fn no_lag_excuses_workers_that_stood_still() {
+fn no_lag_excuses_a_worker_that_stood_still() {
     let moved = Scene::new().run(|scene| {
-        for node in &mut scene.bench.nodes[3..] {
+        for node in &mut scene.bench.nodes[1..] {
             node.intake.note_lag(timing::INTAKE_TICK);
         }
-        scene.stop(0..3, &(-9.0..-5.0));
+        scene.stop(0..1, &(-9.0..-5.0));
+        scene.stop(5..7, &(-30.0..300.0));
     });
     assert!(moved >= 4.0, "{moved}");
 }
