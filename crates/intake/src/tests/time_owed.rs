@@ -248,3 +248,21 @@ fn grants_that_wait_for_it_without_end_move_the_close_for_a_bounded_time() {
     });
     assert!((3.0..100.0).contains(&moved), "{moved}");
 }
+
+/// Each move then finds the shard suspended, and leaves it open for only a few seconds.
+#[test]
+fn so_do_grants_that_wait_at_each_close() {
+    let mut scene = Scene::new();
+    scene.log_delay = 12.0;
+    let moved = scene.run(|scene| {
+        scene.stop(5..7, &(-30.0..300.0));
+        let close = (scene.bench.ledger.deployment(0).unwrap()).close_of(SHARD.window);
+        let waited = (CLOSE - LEAD + scene.elapsed()).since(close - Duration::from_secs(1));
+        let granting = Granting::Since {
+            start: 0,
+            sync_began: (waited < Duration::from_secs(4)).then(|| scene.now() - waited),
+        };
+        scene.bench.nodes[0].intake.set_granting(granting);
+    });
+    assert!((3.0..110.0).contains(&moved), "{moved}");
+}
