@@ -75,6 +75,7 @@ impl Scene {
         intake.tick(&self.bench.ledger);
         for effect in intake.effects() {
             match effect {
+                Effect::MoveClose(_) if self.has_cheaters && operator >= 5 => {}
                 Effect::MoveClose(wanted) => self.submitted.push_back((due, wanted)),
                 other => intake.effects.push(other),
             }
@@ -192,14 +193,15 @@ fn workers_that_are_silent_for_want_of_cores_move_no_close() {
     }
 }
 
-/// The others lag by more than the outage takes, but the three know that they stood still.
+/// The others lag by more than the outage takes, but the one knows that it stood still. Two are dead.
 #[test]
-fn no_lag_excuses_workers_that_stood_still() {
+fn no_lag_excuses_a_worker_that_stood_still() {
     let moved = Scene::new().run(|scene| {
-        for node in &mut scene.bench.nodes[3..] {
+        for node in &mut scene.bench.nodes[1..] {
             node.intake.note_lag(timing::INTAKE_TICK);
         }
-        scene.stop(0..3, &(-9.0..-5.0));
+        scene.stop(0..1, &(-9.0..-5.0));
+        scene.stop(5..7, &(-30.0..300.0));
     });
     assert!(moved >= 4.0, "{moved}");
 }
@@ -245,4 +247,22 @@ fn grants_that_wait_for_it_without_end_move_the_close_for_a_bounded_time() {
         scene.bench.nodes[0].intake.set_granting(granting);
     });
     assert!((3.0..100.0).contains(&moved), "{moved}");
+}
+
+/// Each move then finds the shard suspended, and leaves it open for only a few seconds.
+#[test]
+fn so_do_grants_that_wait_at_each_close() {
+    let mut scene = Scene::new();
+    scene.log_delay = 12.0;
+    let moved = scene.run(|scene| {
+        scene.stop(5..7, &(-30.0..300.0));
+        let close = (scene.bench.ledger.deployment(0).unwrap()).close_of(SHARD.window);
+        let waited = (CLOSE - LEAD + scene.elapsed()).since(close - Duration::from_secs(1));
+        let granting = Granting::Since {
+            start: 0,
+            sync_began: (waited < Duration::from_secs(4)).then(|| scene.now() - waited),
+        };
+        scene.bench.nodes[0].intake.set_granting(granting);
+    });
+    assert!((3.0..110.0).contains(&moved), "{moved}");
 }
