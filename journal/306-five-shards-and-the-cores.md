@@ -4,7 +4,7 @@
 
 It squeezes a Tidewater round into 15 s, at 60 ms, on 35 workers. Of its 22,800 sheets, 12,100 are due in the last second. A sheet that is due in the last 65 ms or so cannot be sighted in time on any machine.
 
-**Method.** `verify/history/rush.py` plays it, and samples each process's time. Release builds, on a machine with 32 logical cores of an AMD EPYC that ran nothing else. Each cell has three runs, in order.
+**Method.** `verify/history/sheets.py` plays it, and samples each process's time. Release builds, on a machine with 32 logical cores of an AMD EPYC that ran nothing else. Each cell has three runs, in order.
 
 | | late in round 0, % | late in round 1, % | workers' cores, 4 to 1 s before round 1's close | results of rounds 0 and 1, s |
 | --- | --- | --- | --- | --- |

@@ -7,7 +7,7 @@ The targets on one core were 25,000 sheets a second saved, and 100,000 taken in 
 
 ## Measuring it
 
-A whole client takes 1 ms for a sheet, so clients had always been the bottleneck. `benchmarks/rush.py` has 10,000 carriers sign beforehand. A tenth of them send half the sheets, and nearly all sheets re-price or withdraw a bid.
+A whole client takes 1 ms for a sheet, so clients had always been the bottleneck. `benchmarks/sheets.py` has 10,000 carriers sign beforehand. A tenth of them send half the sheets, and nearly all sheets re-price or withdraw a bid.
 Each has a `LastGrant` behind it. Two operators are dead, and every receipt is verified. The prices are noise, and no result is checked. The machines had no counters of instructions, so all figures are processor time.
 
 The first profile had 30 µs a sheet of output keys, which a party's first sheet of the day calls for. The carriers now bid once at the start.

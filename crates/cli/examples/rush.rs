@@ -1,5 +1,5 @@
 //! Carriers of `lane` that sign their sheets beforehand, and send them in the last seconds of the first round. It is the
-//! load of `benchmarks/rush.py`. A whole client takes ten times what a worker does for a sheet, and so cannot fill one.
+//! load of `benchmarks/sheets.py`. A whole client takes ten times what a worker does for a sheet, and so cannot fill one.
 //!
 //! `rush FIRST COUNT` prints their rows for `admin admit --file`. `rush FIRST COUNT SITE OPERATORS RATE SECONDS` runs them
 //! against the first so many operators, and prints a line for each sheet: when it was sent, its fate, and when that was
