@@ -23,7 +23,7 @@ program lots(size: u16) {
 fn terms(size: Json, wins_max: u32) -> String {
     let terms = json!({
         "input": "bids", "value": {"price": 7}, "times": {"price": "size"}, "limits": {"size": size},
-        "expires": "2100-01-01T00:00:00Z", "wins_max": wins_max,
+        "expires": "2100-01-01T00:00:00Z", "wins_max": wins_max, "won_by": "buyer",
     });
     terms.to_string()
 }
@@ -170,6 +170,10 @@ fn a_standing_bid_is_kept_only_as_it_was_last_meant() {
     assert!(problem["error"].as_str().unwrap().starts_with(summary));
     let everywhere = none.replace(r#""limits":{"size":{"min":2000}},"#, "");
     assert_eq!(agent.ask("PUT /v1/standing-bids/rare", &everywhere).0, 422);
+    let unnamed = none.replace(r#","won_by":"buyer""#, "");
+    let (status, problem) = agent.ask("PUT /v1/standing-bids/rare", &unnamed);
+    let advice = "say in `won_by` which output names the winner: buyer";
+    assert_eq!((status, &problem["error"]), (422, &json!(advice)));
 
     // One that is read late does not undo the removal that followed it.
     let finish = agent.hold_back("PUT /v1/standing-bids/rare?unmatched=true", &none);
