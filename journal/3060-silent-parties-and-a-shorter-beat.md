@@ -35,7 +35,7 @@ In the simulator a bidder with a bid sends at most 3 requests in 150 s, to all o
 
 ## The beat
 
-A receipt takes three hops and the wait for the beat. So at 60 ms apart, 200 ms allows a beat of under 100 ms. It is now 80 ms far from the close. Ticks stay about half a second apart.
+A receipt takes three hops and the wait for the beat. So at 60 ms apart, 200 ms allows a beat of under 100 ms. That is a sum: the slowest 1% at that distance has not been timed since. It is now 80 ms far from the close. Ticks stay about half a second apart.
 
 The plan was to shorten it only in busy shards. But a shard with few sheets has few beats with any work, and gains little from a long one. So there is one figure.
 
