@@ -31,6 +31,7 @@ Only the chosen ones were built, but for the encoding.
   That auction is now listed as a stand-in without parameters, and a group's inputs cannot be barred by a poster. Sending one buys no result.
 - **An optional network cost each open load a byte**, which failed the test of the log's bytes for 50,000 loads. The row's existing tag now says whether there is one.
 - **A party whose every bid was barred stayed among the participants** with an empty list. The audit of a simulated run caught it.
+- **A filter's asker was charged for the private loads that matched it**, so it could have counted them by how soon it was slowed. A review found that by reading. The index now keeps them apart, also for the choice of the word to search by.
 - The audit left the bidders of void runs out of the participants, where workers count them. That was found by reading, and has no test.
 - **On a phone, the tabs moved by 25 and then 18 pixels** within half a second of appearing, as the header got its clock and the company's name. One of six parallel runs of the phone's test missed its tap.
   The clock now comes before the tabs. The smaller move remains.

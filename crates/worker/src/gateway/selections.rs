@@ -33,7 +33,7 @@ pub struct Selections {
     kept: BTreeMap<(DeploymentId, Digest), Frames>,
     oldest_first: VecDeque<(DeploymentId, Digest)>,
     kept_bytes: usize,
-    /// For a round and a word of the parameters: the auctions in the order of that word.
+    /// For a round and a word of the parameters: the open auctions in the order of that word, and then the private ones.
     indexes: BTreeMap<(DeploymentId, u64, usize), Vec<AuctionId>>,
     invitations: Invitations,
 }
@@ -125,7 +125,10 @@ impl Selections {
             Interest::These(wanted) => found.extend(wanted.iter().take(selection.length(form))),
             Interest::NamingMe => {
                 for word in &form.party_words {
-                    found.extend(self.having(deployment, round, *word, asker.to_word()));
+                    for is_private in [false, true] {
+                        let value = (is_private, asker.to_word());
+                        found.extend(self.having(deployment, round, *word, value));
+                    }
                 }
                 found.extend(self.invitations.of(deployment, round, asker));
             }
@@ -137,17 +140,22 @@ impl Selections {
                 }
                 Some((word, values)) => {
                     for value in values {
-                        found.extend(self.having(deployment, round, word, value));
+                        found.extend(self.having(deployment, round, word, (false, value)));
                     }
                 }
             },
         }
+        // The asker is charged for each, and could count a guess's matches by how soon it is slowed.
+        debug_assert!(
+            selection.which != Interest::All
+                || !found.iter().any(|it| deployment.is_private(round, *it))
+        );
         found.sort();
         found.dedup();
         found
     }
 
-    /// The word that the filter allows the fewest auctions in, with the values that it allows.
+    /// The word that the filter allows the fewest open auctions in, with the values that it allows.
     fn narrowest_word(
         &mut self,
         deployment: &Deployment,
@@ -161,18 +169,21 @@ impl Selections {
             }
         }
         words.into_iter().min_by_key(|(word, values)| {
-            let count = |value: &u64| self.having(deployment, *round, *word, *value).len();
+            let count = |value: &u64| {
+                self.having(deployment, *round, *word, (false, *value))
+                    .len()
+            };
             values.iter().map(count).sum::<usize>()
         })
     }
 
-    /// The auctions that have this value in one word of their parameters.
+    /// The private auctions, or else the open ones, that have this value in one word of their parameters.
     fn having(
         &mut self,
         deployment: &Deployment,
         round: u64,
         word: usize,
-        value: u64,
+        (is_private, value): (bool, u64),
     ) -> &[AuctionId] {
         let listing = deployment.auctions(round);
         if listing.is_empty() {
@@ -184,7 +195,12 @@ impl Selections {
                 *id != deployment.id || !deployment.auctions(*round).is_empty()
             });
         }
-        let word_of = |auction: &AuctionId| listing[*auction as usize][word];
+        let key_of = |it: &AuctionId| {
+            (
+                deployment.is_private(round, *it),
+                listing[*it as usize][word],
+            )
+        };
         let index = self.indexes.entry(key).or_default();
         // Whoever looks for dozers has read its ledger before it took the lock.
         if index.len() > listing.len() {
@@ -193,10 +209,10 @@ impl Selections {
         // A listing only grows.
         if index.len() < listing.len() {
             index.extend(index.len() as AuctionId..listing.len() as AuctionId);
-            index.sort_by_cached_key(word_of);
+            index.sort_by_cached_key(key_of);
         }
-        let start = index.partition_point(|auction| word_of(auction) < value);
-        let end = index.partition_point(|auction| word_of(auction) <= value);
+        let start = index.partition_point(|auction| key_of(auction) < (is_private, value));
+        let end = index.partition_point(|auction| key_of(auction) <= (is_private, value));
         &index[start..end]
     }
 }
