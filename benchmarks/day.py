@@ -106,8 +106,8 @@ class Market:
             # All nodes share this machine's disk.
             settings = config.read_text().replace("check_disk = true", "check_disk = false")
             config.write_text(f'{settings}\n[cold_store]\nkeep_rounds = {KEEP_ROUNDS}\nfolder = "cold"\n')
-            for role, folder, index in ("control", "control", []), ("worker", "worker-0", ["--index=0"]):
-                words = [f"--config={config}", *index]
+            for role, folder, which in ("control", "control", []), ("worker", "worker-0", ["--index=0"]):
+                words = [f"--config={config}", *which]
                 self.run("folder", *words)
                 nodes[operator, role] = self.launch("bulkhead-lab", f"{role}-{operator}", role, *words, f"--rtt-ms={options.rtt_ms}")
                 if operator == WATCHED:
@@ -141,7 +141,7 @@ class Market:
             print(file=player.stdin, flush=True)
             self.readers.append(threading.Thread(target=self.listen, args=(player.stdout,)))
             self.readers[-1].start()
-        return first_close
+        return float(first_close)
 
     def listen(self, lines: IO[str]) -> None:
         for line in lines:
