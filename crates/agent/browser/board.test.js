@@ -296,7 +296,8 @@ test("on the demo's whole board a load can be won, and a read-only colleague is 
   const folder = mkdtempSync(join(tmpdir(), "bulkhead-next-"));
   context.after(() => rmSync(folder, { recursive: true }));
   const next = join(folder, "next.bh");
-  const source = readFileSync(join(root, "examples/freight.bh"), "utf8");
+  // A rule with networks may output nothing to all.
+  const source = readFileSync(join(root, "examples/freight.bh"), "utf8").replace("barred by shipper | registrar", "barred by registrar");
   writeFileSync(next, source.replace("output awarded to", "output again to all = declassify winner to {read: all}; output awarded to"));
   await admin("succeed", "freight", next, "--begin");
   await page.getByText("See what changes").click();

@@ -137,7 +137,8 @@ test("a phone keeps to its rule until its owner accepts the one that the site na
   const { phone, admin, publish, proxy } = await carrier(context, "freight");
   const next = join(mkdtempSync(join(tmpdir(), "bulkhead-next-")), "next.bh");
   context.after(() => rmSync(dirname(next), { recursive: true }));
-  const source = readFileSync(join(root, "examples/freight.bh"), "utf8");
+  // A rule with networks may output nothing to all.
+  const source = readFileSync(join(root, "examples/freight.bh"), "utf8").replace("barred by shipper | registrar", "barred by registrar");
   writeFileSync(next, source.replace("output awarded to", "output again to all = declassify winner to {read: all}; output awarded to"));
   await admin(`succeed freight ${next} --begin`);
   publish("exchange.json", JSON.stringify({ deployment: "freight-2", proxies: { "127.0.0.1:*": `wss://${proxy.address}` } }));
