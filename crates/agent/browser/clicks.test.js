@@ -222,7 +222,7 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
 
   test("a change does not bring back a standing bid that another page has removed", async (context) => {
     const { page, see, ask, tab, button } = await carrier(context);
-    const terms = { input: "offers", value: VAN, limits: {}, expires: "2099-01-01T00:00:00Z", wins_max: 1 };
+    const terms = { input: "offers", value: VAN, limits: {}, expires: "2099-01-01T00:00:00Z", wins_max: 1, only_suited: true };
     await ask("standing-bids/lane", "PUT", terms);
     await tab("Standing");
     await button("Change lane").click();
@@ -240,6 +240,7 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     await page.fill("#bidding input[type=search]", city);
     await button("Make it a standing bid").click();
     await enter("#standing", { title: "Home", cap: 30, ...VAN, "linehaul is": "in all" });
+    await page.locator("[name=only_suited]").uncheck();
     await button("Keep this standing bid").click();
     await see("dialog", `with the words “${city}”`);
     await answer("Keep it");
