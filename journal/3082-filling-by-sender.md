@@ -15,6 +15,8 @@ These are exact counts at Tidewater's size, with the same outcomes. The seconds 
 | `market` before | 133 | 2,118 | 3,874 | 6.07 |
 | **with both** | **107** | 1,944 | 3,677 | 5.03 |
 
+That form drew the warning `wraps`, since the checker does not follow how two totals are related. The rules now saturate and mask there, and take **104 and 107** exchanges, for 1 to 5% more gates.
+
 **The target of 4 s is missed.** The search for the margin takes 72 of the exchanges. The worst case of one auction rose, from 1,024 to 1,119 exchanges and from 1,185 to 1,247.
 
 ## What failed
