@@ -84,7 +84,8 @@ impl Bidder {
         }
 
         // Only such a change can be at odds with bids that this folder has not heard of.
-        let is_live = |it: &StandingBid| self.live_in(window, std::slice::from_ref(it)).len() == 1;
+        // One that is superseded counts as live, since the copy that has replaced it may have bid.
+        let is_live = |it: &StandingBid| !it.is_expired(self.due_close(window));
         let narrows = |before: &StandingBid| {
             let is_repriced = !before.terms.bids_the_same_as(&after.terms);
             is_lower || (is_live(before) && (is_repriced || !is_live(&after)))

@@ -191,6 +191,10 @@ fn a_change_reaches_the_open_bids_or_is_refused() {
     let _running = backup.start();
     let (status, problem) = put(&backup, "all", offers(800, 1));
     assert_eq!(status, 409, "{problem}");
+    // Nor once it has heard that its copy has ended.
+    backup.until("/v1/standing-bids", |it| it[0]["state"] == "hindered");
+    let (status, problem) = put(&backup, "all", offers(800, 1));
+    assert_eq!(status, 409, "{problem}");
     let kept = backup.ask("GET /v1/standing-bids", "").1;
     assert_eq!(kept[0]["terms"]["value"]["linehaul"], "500.00");
 }
