@@ -10,7 +10,7 @@
 //!   one up. Before such a move we give notice, and if the way is not clear we withdraw it for a
 //!   random time. A move that only evens out the load also waits until the shard is served where it
 //!   is: after two moves in a row, no disk has all of it.
-//! - A spare gets the shard of a lost, draining or slow worker, and no other for which a sibling has room.
+//! - A spare gets the shard of a lost or draining worker, and no other for which a sibling has room.
 //!   If too few spares are left although all workers are there, one whose shards fit elsewhere gives them up.
 //! - An ended shard may come back. So it leaves a spare, which cannot mirror its own shards, a worker
 //!   that would then lack the room, and one that has another of its deployment.
@@ -134,12 +134,6 @@ impl Layout {
 
     fn load(&self, worker: &str) -> usize {
         self.busy_shards(worker).count()
-    }
-
-    /// The worker's shard, if it has just one that is in use.
-    pub fn only_shard(&self, worker: &str) -> Option<ShardKey> {
-        let mut shards = self.busy_shards(worker);
-        shards.next().filter(|_| shards.next().is_none())
     }
 
     fn busy_shards(&self, worker: &str) -> impl Iterator<Item = ShardKey> {

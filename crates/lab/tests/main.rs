@@ -39,7 +39,6 @@ mod secrecy;
 mod series;
 mod shuffle;
 mod simulation;
-mod slow_worker;
 mod spares;
 mod squeezed_round;
 mod state;

@@ -3,7 +3,6 @@
 //! A worker is fed only once the control node has caught up, and while it holds its seat (`seats`).
 
 mod feeding;
-mod pace;
 mod placing;
 mod presence;
 mod reports;
@@ -49,8 +48,6 @@ pub(super) struct Workers {
     last_in_touch: Instant,
     /// When our own links last reached a quorum, or else when we started.
     last_answered: Instant,
-    /// No shard leaves a slow worker before this.
-    next_relief: Instant,
 }
 
 struct Worker {
@@ -105,7 +102,6 @@ impl Workers {
             has_stood_still: false,
             last_in_touch,
             last_answered: last_in_touch,
-            next_relief: tended,
         };
         for address in context.config.workers.iter().chain(layout.homes.values()) {
             workers.enrol(address, tended);

@@ -6,7 +6,7 @@ use crate::{
     Error, NodeContext,
     message::DeploymentProgress,
     node::ControlNode,
-    placement::{Health, Mover, ShardKey, Survey},
+    placement::{Mover, ShardKey, Survey},
     vault::Contents,
 };
 use bulkhead_deployment::demand::Demand;
@@ -411,11 +411,6 @@ impl ControlNode {
             &survey,
             &mut self.context.host.rng(),
         ));
-        // A worker that is away may need the spare.
-        let are_all_there = workers.iter().all(|(_, health)| *health == Health::Alive);
-        if survey.spares > 0 && moved.is_empty() && are_all_there {
-            moved.extend(self.relieve_a_slow_worker(now));
-        }
         moved
     }
 }
