@@ -27,7 +27,7 @@ That holds only while rounds wait for it. A false move is safe (Z4), and costs t
 ## What could not be deleted
 
 - **A link that dies for one bidder alone**, as behind a router that has forgotten it. Nobody else knows, so an overdue sheet still brings a probe and a new link.
-- **Three or more operators' gateways that hang at once.** Too few may be left to tell. Near a close the bidder then listens at one sibling for directions. That takes 25 lines, where standing by took 95, and it no longer happens for one or two silent operators.
+- **Three or more operators' gateways that hang at once.** Too few may be left to tell. Near a close the bidder then listens at one sibling for directions. That is less than half the code of standing by, and it no longer happens for one or two silent operators.
 
 **A wrong guess.** At first the others' word counted only against the operator's own. A newcomer that had dialled a hung worker has none, and took 12.1 s where it had taken 4.3. The test printed that figure and did not check it. Now it does.
 

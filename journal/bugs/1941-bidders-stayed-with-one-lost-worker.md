@@ -13,6 +13,7 @@
 **Test.** `a_bidder_leaves_one_lost_worker_whose_receipt_it_needs_though_a_quorum_answers` (client). The bid takes 3.1 s with the worker paused, and 4.0 s with its machine lost. Without the mend, the first took 10.3 s.
 
 **That was not enough.** The finder's script was run once on 7c3fc36e, on four cores. The close moved twice, and 3 of 6 timely postings were still refused. Now [the other operators send bidders to the spare](../3040-bidders-are-told-where-to-go.md), and `no_timely_posting_is_refused_in_a_short_round` stages the scene in the simulator.
+That test also passes without the directions and with the spare's old wait, beside the new rules for a moved close. So it does not show which change ended the refusals, and the finder's script was not run again.
 
 **The probes bring no more repeats in the simulator.** We suspected them of [ten times as many](../1260-what-the-mends-cost-and-what-is-untried.md#cost) beside starved workers.
 In the lab's overload scene, 60 bidders each signed 60 sheets in 11 s, under one seed.
