@@ -15,7 +15,7 @@ To skip in silence would have broken that: a few sham postings would give a chea
 | A new statement in the language | Deployed rules would lack it |
 | **A claim named `suits_load`, and the owner's word** | A name has a meaning, as `winner` and `confirm` have |
 
-The page has the box ticked, and says what it shows. A program must say `true` or `false` once such a load is open. One that has said nothing is `hindered` while its cap is wasted.
+The page has a box, and says what it shows. It was ticked at first, which is nobody's word. Now the preview counts the open loads that would waste the cap, and points to the box. A program must say `true` or `false` once such a load is open. One that has said nothing is `hindered` while its cap is wasted.
 No cap rests on the claim's truth, since the agent only bids less.
 
 ## Gone after a recovery (2155)

@@ -95,11 +95,11 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     await enter("#standing", { title: "All", ...FLATBED, "linehaul is": "in all" });
     await button("Keep this standing bid").click();
     const others = loads.filter((it) => it.parameters.equipment !== "Flatbed").length;
-    await see("dialog", new RegExp(`does not suit ${others} open auctions of those. It passes them over`));
+    await see("dialog", new RegExp(`does not suit ${others} open auctions.*use up its cap too, so go back and tick`));
     await answer("Go back");
-    await page.locator("[name=only_suited]").uncheck();
+    await page.locator("[name=only_suited]").check();
     await button("Keep this standing bid").click();
-    await see("dialog", new RegExp(`does not suit ${others} open auctions.*use up its cap`));
+    await see("dialog", new RegExp(`does not suit ${others} open auctions of those. It passes them over`));
   });
 
   test("a withdrawal is sent while an amendment is under way, and outranks it", async (context) => {
@@ -240,7 +240,6 @@ describe("a carrier's clicks", { concurrency: 2 }, () => {
     await page.fill("#bidding input[type=search]", city);
     await button("Make it a standing bid").click();
     await enter("#standing", { title: "Home", cap: 30, ...VAN, "linehaul is": "in all" });
-    await page.locator("[name=only_suited]").uncheck();
     await button("Keep this standing bid").click();
     await see("dialog", `with the words “${city}”`);
     await answer("Keep it");

@@ -231,7 +231,7 @@ export class StandingForm {
       this.#fields.boxes[index].after(select);
     }
     fill(this.#value, this.#fields.labels);
-    this.#onlySuited.checked = terms?.only_suited ?? true;
+    this.#onlySuited.checked = terms?.only_suited ?? false;
     const shows = "Operators see where you bid, so they can tell what it suits, as they can when you bid by hand.";
     const choice = [make("label.row", this.#onlySuited, "only where my offer suits the load"), make("small", shows)];
     fill(this.#suiting, input.claims_to_suit && choice);
@@ -291,7 +291,8 @@ export class StandingForm {
     const guessed = () => doubtsOfFit(program, input, covered.map(({ parameters }) => ({ value, parameters })));
     const known = unsuited > 0 ? [`Your offer does not suit ${count(unsuited, "open auction")} of those.`] : [];
     const misfits = input.claims_to_suit ? known : guessed();
-    const outcome = terms.only_suited ? "It passes them over." : "Those would use up its cap too, so narrow its limits.";
+    const remedy = input.claims_to_suit ? "go back and tick “only where my offer suits the load”" : "narrow its limits";
+    const outcome = terms.only_suited ? "It passes them over." : `Those would use up its cap too, so ${remedy}.`;
     const paragraphs = [
       make("b", describeValue(program, terms)),
       where ? `Where: ${where}.` : make("b.wait", "It has no limits, so it bids in any auction."),
