@@ -14,7 +14,7 @@
    It takes 980 workers of one core, seven control nodes and thirteen players, for two rounds of 60 s.
    **No more than 500 machines could be had**, so the question is put to 483 workers, seven control nodes and ten players.
 5. **Does Nation count now, and does it get its results in 3 s?** Three rounds on eight workers of four cores and a spare for each of five operators, and a third operator's worker killed in the rush of a fourth.
-   Only all 40 workers show what the slowest of them costs. **Then the same on four workers, beside two liars.**
+   Only all 40 workers show what the slowest of them costs. **Then the same on half the cores, beside two liars.**
 
 ## The method
 `benchmarks/large.py`, as in 2500: posted loads, clients that choose their versions and follow by `miles`, and everyone 60 ms apart. An operator's own machines are 2 ms apart, but for run 4. A player has 2,080 parties on four cores.
@@ -32,8 +32,9 @@ It signs each sheet when it is due, keeps its disks in memory, and from run 2 on
 | 5 | Nation; 8 of 4 cores and a spare; two dead | 25a13c00 | 4.6, and then the players gave up | 0.3 to 1.3 by player | not known |
 | 6 | **the same**, with quotas cut for 600 s | 2de5dac2 | **7.44, 4.78, 10.35** | 4.8, 3.0, 28 | 47,283; 0; 12,819 |
 | | its fourth round, with a third operator's worker killed 2 s before the close | | 34.6 | 19.6 | none |
+| 7 | **Nation; 8 of 2 cores** and a spare; two lying | 2de5dac2 | about 18, and then **rounds stopped** | 5 | not known |
 
-**Nation misses its targets, and no run of it counts.** Only round 2 of run 6 saved every timely bid.
+**Nation misses its targets, and no run of it counts.** Of run 6's first three rounds, only the second saved every timely bid. Every result was right in all runs that ended. Those of runs 5 and 7 were not checked. The clusters took 431 core-hours.
 
 ## Run 6
 | seconds after the close: half, 90% and the last of the machines | first round | second | third | fourth, with the kill |
@@ -59,6 +60,16 @@ It signs each sheet when it is due, keeps its disks in memory, and from run 2 on
 - **Agreement.** 2500 asked whether the new intake or slower VMs had made it later. On VMs that lose under 5% it takes 0.24 s, so it is the VMs. With two dead, the most starved of 40 workers seals last, and everybody waits.
 - **The third round's receipts** are those of three shards that moved to spares, by a rule that is [gone again](3102-a-slow-machine-and-an-idle-spare.md).
 - **The kill.** The shard moved after 0.9 s, and the spare had recovered its intake 11.5 s later. The close moved by 19.9 s, and **no bid was lost**. The spare then took 10 s to compute, while it fetched four old records. It was a VM that had been found slow before.
+
+## Run 7: sixteen cores do not serve it here
+Four workers of four cores could not have held 25,000 links each, so there were eight of two. In the rush a worker used 27% of its VM, the tunnel and other programs about 40%, and the host withheld 15 to 19%.
+
+The first round agreed at 2.0 s and had computed at 13.2. Its results came after 15 to 18 s, by player. **The second round's close moved seven times, by 102 s in all, and it was still not agreed a minute after the last.** We ended the run there, before the kill.
+
+- Links between operators had round trips of 3 to 8 s, and lost up to 9%. So too few workers counted as serving, in five shards of eight.
+- **The spares seem to have made it worse.** No process died, yet shards moved 29 times, and 112 mirrors were dropped. Each move makes 12,500 parties dial anew and fetches old records, over the same full tunnels.
+  A worker that is only starved looks silent to its control node. This is an open fault: overload should cost time, and not feed itself. We have not run it without spares.
+- Shard 5 moved at six operators while the parties were getting ready, and at one in run 6. Why that shard is not known.
 
 ## Default quotas shrink with the period and with the shards
 They are cut so that a round clears in a third of its period, even if every party uses all that it may.

@@ -20,7 +20,7 @@ The two runs had different VMs, all without AVX-512. Each has three rounds, so t
 - **Two thirds were the players'.** 45% of their time went to verifying the same five signatures on the head, once for each party. In the rush a quarter went to the signatures on receipts, which a whole beat shares.
   A real party spends half a millisecond on this, on its own machine. So the clients of one player now share what they have found good (`CheckedSignatures`). All else in the client is the product's.
 - **Ours is 0.2 s**: 44 µs for each of 12,500 parties, on four cores. A third is the kernel's, and the VM's tunnel takes another 15 µs. The rest of the profile is flat, with no function over 7%.
-- **The last party is now a lost packet.** It comes 0.23 to 0.27 s after the last 0.2% of its machine, which is TCP's timeout. A worker resends 60 to 120 packets a second then.
+- **The last party now looks like a lost packet.** It comes 0.23 to 0.27 s after the last 0.2% of its machine, which is TCP's timeout. A worker resends 60 to 120 packets a second then.
 
 | option for our share | gain | |
 | --- | --- | --- |
