@@ -40,8 +40,11 @@ fn scenario(source: &str, counts: &[u16]) -> Scenario {
     scenario
 }
 
+/// A rule with networks can have an input of the group only under `group per round`.
 fn grouped(source: &str, parameter: &str) -> String {
-    source.replace("group per round", &format!("group per {parameter}"))
+    source
+        .replace("barred by shipper | registrar", "barred by registrar")
+        .replace("group per round", &format!("group per {parameter}"))
 }
 
 fn exchange(scenario: &mut Scenario) -> &mut Exchange {

@@ -452,7 +452,7 @@ mod tests {
     use super::*;
     use futures::FutureExt;
 
-    /// A list of so many auctions without parameters, which take three bytes each on the wire and 48
+    /// A list of so many auctions without parameters, which take four bytes each on the wire and 48
     /// in memory.
     fn listing(auctions: usize) -> Vec<u8> {
         let empty = Reply::Auctions {
@@ -467,7 +467,7 @@ mod tests {
         let mut frame = codec::encode(&empty).to_vec();
         frame.pop();
         frame.extend(codec::encode(&auctions));
-        frame.resize(frame.len() + 3 * auctions, 0);
+        frame.resize(frame.len() + 4 * auctions, 0);
         frame
     }
 
