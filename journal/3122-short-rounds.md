@@ -29,6 +29,7 @@ The outline is the same for all askers, and the whole page is checked by its has
 
 `benchmarks/day.py --scale 0.05 --idle 500 --rounds 120 --day 40 --seed 2` ran for 20 minutes in the test profile, on four cores of a machine that was overloaded. It has 1,000 parties, 60 ms and two dead operators, and was made before outlines.
 All 10,242 results were right, and none of 14,404 rows was refused. From the close to the next listing took 2.7 s at p99.
+At scale 0.1 on six such cores it took 4.0 s, in the burst, where the target is 3 s. Neither Region's whole flow nor a whole hour has been run.
 
 | for one round | at night | at the top of the wave |
 | --- | --- | --- |
