@@ -405,6 +405,7 @@ fn the_audit_finds_a_listing_that_the_sheets_do_not_bear_out() {
 fn market_with_terms(source: &str, shards: u16) -> Scenario {
     let mut scenario = market(source, shards);
     scenario.exchange_mut().has_terms = true;
+    scenario.exchange_mut().is_sure_to_cancel = true;
     scenario.workers = shards;
     scenario
 }

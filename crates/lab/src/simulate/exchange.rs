@@ -97,6 +97,8 @@ pub struct Exchange {
     pub is_posted_to: bool,
     /// Whether posters send their own inputs with their postings.
     pub has_terms: bool,
+    /// Whether the first poster's first request posts a load and cancels it. Other cancellations come by chance.
+    pub is_sure_to_cancel: bool,
     /// Whether loads may have several runs, and are replaced and cancelled in later rounds.
     pub has_lasting_loads: bool,
     /// Whether posters keep networks, and a registrar suspends carriers.
@@ -223,6 +225,7 @@ impl Exchange {
             quota,
             is_posted_to,
             has_terms: seed >= TERMS_FROM_SEED,
+            is_sure_to_cancel: false,
             has_lasting_loads,
             has_bars,
         };

@@ -111,6 +111,7 @@ impl Scenario {
             quota: Exchange::AMPLE_QUOTA,
             is_posted_to: false,
             has_terms: false,
+            is_sure_to_cancel: false,
             has_lasting_loads: false,
             has_bars: false,
         }));

@@ -173,6 +173,15 @@ pub fn draw_posts(
         moments = moments.map(|_| draw_moment(close, schedule, random));
     }
     let mut requests: BTreeMap<Time, PostsAtOnce> = BTreeMap::new();
+    if exchange.is_sure_to_cancel && party.number == 0 && window.round == 0 {
+        let mut posts = [0, 1].map(|version| Post {
+            version: Some(version),
+            ..Post::cancel(0)
+        });
+        posts[0].load = exchange.draw_load(party, window, None, random);
+        requests.entry(moments[0]).or_default().posts = posts.into();
+        return requests;
+    }
     // Loads that last must often be left alone, and the others have references of their own round.
     let (posts_max, first_reference) = match (exchange.has_lasting_loads, window.round) {
         (true, 0) => (POSTS_A_ROUND_MAX, 0),
