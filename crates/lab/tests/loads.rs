@@ -359,7 +359,9 @@ fn three_cheaters_could_hide_an_award() {
     scenario.meddlers.push(Box::new(|| Box::new(HideAwards)));
     let error = stage(0, scenario, async |_| {});
     let error = format!("{:#}", error.err().unwrap());
-    assert!(error.contains("and its award is"), "{error}");
+    // Which the checker meets first depends on whether the load finds a second winner.
+    let harms = ["and its award is", "was awarded twice"];
+    assert!(harms.iter().any(|it| error.contains(it)), "{error}");
 }
 
 /// From round 1 on, three operators vote that nothing has happened, and no other vote is heard.
