@@ -588,3 +588,4 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [2607](2607-a-new-folder-never-posts.md) | After the migration, a new folder can refuse every posting |
 | [3200](3200-a-revocation-did-not-wait-for-its-tombstone.md) | A revocation just after a start did not wait for its tombstone |
 | [3201](3201-a-stopped-cluster-lost-its-ports.md) | A stopped cluster lost its ports to another |
+| [3202](3202-the-door-served-an-auditor-as-a-party.md) | The door served an auditor as a party |
