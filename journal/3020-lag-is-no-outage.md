@@ -64,7 +64,18 @@ On a quiet machine, one run each, without the change to probes after the close:
 
 The 51 s are work: both cores are busy throughout. The refused sheets of the burst had mostly left their clients after the close, by up to 2 s. The workers had no backlog by then, and 10,000 clients shared one disk.
 
+A second run of each had all the changes, and the door's. The host took more of the cores this time. No oracle checked these runs or those above.
+
+| run | refused | of which sent before the close | closes moved | results, s | repeats |
+| --- | --- | --- | --- | --- | --- |
+| `overload.py`, as above | 18,090 of 350,000 | 385, by up to 0.48 s | none | 39 | 94,809 |
+| `region-burst`, with all disks in memory | 572 of about 609,000 | most, by up to 0.25 s | none | 7.2 | 40,833 |
+
+So the clients' disk was the cause of nearly all the burst's refusals. The target of none is not met.
+
 ## What is left
+
+A starved door still reads some timely sheets after the close.
 
 A round waits for the results of the round three before it, which bounds memory. So with rounds of 20 s, results that take over 50 s move that later close.
 A partition is noticed later while both of its sides lag, by 10 s at most.
