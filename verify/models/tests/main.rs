@@ -20,6 +20,7 @@ mod power_cut;
 mod receipts;
 mod refounding;
 mod resharding;
+mod resting_bids;
 mod resting_terms;
 mod resumption;
 mod rosters;
