@@ -14,7 +14,7 @@ Json = dict[str, Any]
 RUSH_S = 3
 # On separate machines, a run counts only if every bid that was due so long before the close is saved.
 MARGIN_S = 1
-# Five to agree on the bids, and one to the bidder (journal 132 and 134).
+# The limit has these too: five to agree on the bids, and one to the bidder (journal 132 and 134).
 HOPS_BESIDES_EXCHANGES = 6
 STEPS = {
     "closed": "closed",
@@ -26,6 +26,8 @@ STEPS = {
     "answered": "answered all its parties",
     "stored": "stored the record",
 }
+# Packets are sent and received in the kernel, and where a machine's traffic goes through a tunnel, in other programs too.
+CORE_SHARES = ("computing", "kernel", "other programs", "waiting for a disk", "stolen", "idle")
 
 
 @dataclass
@@ -98,6 +100,41 @@ class Player:
 
 
 @dataclass
+class Shard:
+    """Its workers go in step, so the one that waited least for its peers has set their pace."""
+
+    workers: list[Worker]
+    hop_s: float
+
+    @property
+    def work(self) -> Json:
+        return self.workers[0].named("computed")[-1]
+
+    @property
+    def began(self) -> float:
+        return statistics.median(worker.clearing()[0] for worker in self.workers)
+
+    @property
+    def ended(self) -> float:
+        return statistics.median(worker.clearing()[1] for worker in self.workers)
+
+    @property
+    def waits_s(self) -> list[float]:
+        """Of its last stream: computing, its hops, what it waited for peers beyond those, and what for triples."""
+        peers_s, triples_s = (statistics.mean(worker.last_stream()[name] for worker in self.workers) / 1000 for name in ("peers_ms", "triples_ms"))
+        hops_s = self.workers[0].last_stream()["exchanges"] * self.hop_s
+        return [self.ended - self.began - peers_s - triples_s, hops_s, peers_s - hops_s, triples_s]
+
+    @property
+    def pacer(self) -> Worker:
+        return min(self.workers, key=lambda worker: sum(step["peers_ms"] for step in worker.named("a stream has finished")))
+
+    def pacers(self, what: str) -> float:
+        """A share of that worker's machine, during the clearing."""
+        return self.pacer.machine.share(what, self.began, self.ended)
+
+
+@dataclass
 class Round:
     number: int
     close: float
@@ -115,6 +152,73 @@ class Round:
 
     def player_times(self) -> list[tuple[float, str]]:
         return sorted((player.last_party_s(), player.machine.name) for player in self.players)
+
+    def shards(self) -> list[Shard]:
+        by_shard: dict[int, list[Worker]] = {}
+        for worker in self.finishers():
+            by_shard.setdefault(worker.named("computed")[-1]["shard"], []).append(worker)
+        return [Shard(workers, self.hop_s) for workers in by_shard.values()]
+
+    def spans(self) -> dict[str, tuple[float, float]]:
+        """From the close. Each ends when 90% had taken its step."""
+        agreed, computed, heard = (rank(times, 0.9)[0] for times in (self.times("agreed"), self.times("computed"), self.player_times()))
+        spans = {"rush": (-float(RUSH_S), 0.0), "agreeing": (0.0, agreed), "clearing": (agreed, computed), "delivery": (computed, heard)}
+        return {name: (start, end) for name, (start, end) in spans.items() if end > start}
+
+    def leads(self, kind: str) -> Counter[float]:
+        """How many bids that were "unsaved", or "slow" to get their receipts, were due so many seconds before the close."""
+        leads: Counter[float] = Counter()
+        for player in self.players:
+            leads.update({int(micros) / 1e6: count for micros, count in player.figures.get(f"{kind}_lead", {}).items()})
+        return leads
+
+    def timely_unsaved(self) -> int:
+        return sum(count for lead_s, count in self.leads("unsaved").items() if lead_s >= MARGIN_S)
+
+    def moved_s(self) -> float:
+        return float(max(player.figures["close_moved_us"] for player in self.players) / 1e6)
+
+
+@dataclass
+class Limit:
+    """The least time for the work that a round did, if its exchanges, its sending and its computing overlapped perfectly."""
+
+    exchanges: int
+    sent_bytes: float
+    cpu_s: float
+    # What each of those three takes.
+    parts_s: list[float]
+    least_s: float
+
+    @staticmethod
+    def of(played: Round) -> "Limit":
+        workers = played.finishers()
+        exchanges = statistics.median_low(worker.named("computed")[-1]["exchanges"] for worker in workers)
+        sent = statistics.mean(worker.sent_in_clearing() for worker in workers)
+        cpu_s = statistics.mean(worker.machine.used("own_cpu_s", *worker.clearing()) for worker in workers)
+        parts = [exchanges * played.hop_s, sent / played.line_bytes_a_second, cpu_s / workers[0].machine.cores]
+        return Limit(exchanges, sent, cpu_s, parts, HOPS_BESIDES_EXCHANGES * played.hop_s + max(parts))
+
+
+@dataclass
+class Use:
+    """What some machines used in a span, on average, as shares of what they have."""
+
+    # In the order of CORE_SHARES.
+    cores: list[float]
+    line: float
+    disk: float
+    lost_packets_a_second: float
+
+    @staticmethod
+    def of(machines: list[Machine], played: Round, start: float, end: float) -> "Use":
+        def mean(what: str) -> float:
+            return statistics.mean(machine.used(what, played.close + start, played.close + end) for machine in machines) / (end - start)
+
+        counters = ("own_cpu_s", "own_kernel_s", "machine_cpu_s", "disk_wait_s", "stolen_s")
+        own, kernel, whole, disk, stolen = (mean(what) / machines[0].cores for what in counters)
+        cores = [own - kernel, kernel, whole - own, disk, stolen, 1 - whole - disk - stolen]
+        return Use(cores, mean("sent_bytes") / machines[0].lines / played.line_bytes_a_second, mean("disk_busy_s"), mean("lost_packets"))
 
 
 def rank(values: Sequence[Any], part: float) -> Any:
@@ -140,23 +244,6 @@ def table(head: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
     return "\n".join("| " + " | ".join(map(cell, row)) + " |" for row in [head, ["---"] * len(head), *rows])
 
 
-def limit(played: Round) -> str:
-    """The least time for the work that this round did, if its exchanges, its sending and its computing overlapped perfectly."""
-    workers = played.finishers()
-    exchanges = statistics.median_low(worker.named("computed")[-1]["exchanges"] for worker in workers)
-    sent = statistics.mean(worker.sent_in_clearing() for worker in workers)
-    cpu_s = statistics.mean(worker.machine.used("own_cpu_s", *worker.clearing()) for worker in workers)
-    cores = workers[0].machine.cores
-    parts = [exchanges * played.hop_s, sent / played.line_bytes_a_second, cpu_s / cores]
-    least = HOPS_BESIDES_EXCHANGES * played.hop_s + max(parts)
-    took = played.player_times()[-1][0]
-    return (
-        f"**{took:.2f} s to the last party, {took / least:.1f} times the limit of {least:.2f} s.** "
-        f"That is {HOPS_BESIDES_EXCHANGES} hops, and the most of a usual worker's {exchanges} exchanges ({parts[0]:.2f} s), "
-        f"its {sent / 1e6:.0f} MB ({parts[1]:.2f} s), and its {cpu_s:.1f} CPU-s on {cores:g} cores ({parts[2]:.2f} s)."
-    )
-
-
 def phases(played: Round) -> str:
     named = [(f"a worker {words}", played.times(step)) for step, words in STEPS.items()]
     named.insert(-1, ("**a machine's parties all had results**", played.player_times()))
@@ -171,51 +258,30 @@ def requests(played: Round) -> str:
 
 
 def shares(played: Round) -> str:
-    """Each span ends when 90% had taken its step."""
-    agreed, computed, heard = (rank(times, 0.9)[0] for times in (played.times("agreed"), played.times("computed"), played.player_times()))
-    spans = {"rush": (-RUSH_S, 0), "agreeing": (0, agreed), "clearing": (agreed, computed), "delivery": (computed, heard)}
     groups = {"workers": [worker.machine for worker in played.finishers()], "players": [player.machine for player in played.players]}
 
-    def row(machines: list[Machine], start: float, end: float) -> list[str]:
-        def mean(what: str) -> float:
-            return statistics.mean(machine.used(what, start, end) for machine in machines) / (end - start)
-
-        own, whole, stolen = (mean(what) / machines[0].cores for what in ("own_cpu_s", "machine_cpu_s", "stolen_s"))
-        parts = [own, whole - own, stolen, 1 - whole - stolen, mean("sent_bytes") / machines[0].lines / played.line_bytes_a_second, mean("disk_busy_s")]
-        return [*(f"{max(part, 0):.0%}" for part in parts), str(round(mean("lost_packets")))]
+    def row(use: Use) -> list[object]:
+        return [*(f"{max(part, 0):.0%}" for part in [*use.cores, use.line, use.disk]), round(use.lost_packets_a_second)]
 
     rows = [
-        [f"{who}: {name}", end - float(start), *row(machines, played.close + start, played.close + end)]
+        [f"{who}: {name}", end - start, *row(Use.of(machines, played, start, end))]
         for who, machines in groups.items()
-        for name, (start, end) in spans.items()
-        if end > start
+        for name, (start, end) in played.spans().items()
     ]
-    return table(["", "seconds", "cores: computing", "other programs", "stolen", "idle", "line: sending", "disk: busy", "packets lost a second"], rows)
+    return table(["", "seconds", *CORE_SHARES, "line: sending", "disk: busy", "packets lost a second"], rows)
 
 
 def shards(played: Round) -> str:
-    """A shard's workers go in step, so the one that waited least for its peers has set their pace."""
-    by_shard: dict[int, list[Worker]] = {}
-    for worker in played.finishers():
-        by_shard.setdefault(worker.named("computed")[-1]["shard"], []).append(worker)
-
-    def row(shard: int, workers: list[Worker]) -> list[object]:
-        def mean_s(name: str) -> float:
-            return float(statistics.mean(worker.last_stream()[name] for worker in workers) / 1000)
-
-        began, ended = (statistics.median(worker.clearing()[index] for worker in workers) for index in (0, 1))
-        work = workers[0].named("computed")[-1]
-        hops_s = workers[0].last_stream()["exchanges"] * played.hop_s
-        waits = [ended - began - mean_s("peers_ms") - mean_s("triples_ms"), hops_s, mean_s("peers_ms") - hops_s, mean_s("triples_ms")]
-        sent_mb = round(max(worker.sent_in_clearing() for worker in workers) / 1e6)
-        pacer = min(workers, key=lambda worker: sum(step["peers_ms"] for step in worker.named("a stream has finished")))
-        busy, stolen = (pacer.machine.share(what, began, ended) for what in ("machine_cpu_s", "stolen_s"))
-        about = f"{pacer.name}: began {pacer.clearing()[0] - played.close:.2f}, {busy:.0%} busy, {stolen:.0%} stolen"
-        made_late = round(workers[0].named("products")[-1]["made_late"] / 1e6)
-        return [shard, ended - played.close, work["bids"], work["exchanges"], sent_mb, made_late, *waits, about]
+    def row(shard: Shard) -> list[object]:
+        sent_mb = round(max(worker.sent_in_clearing() for worker in shard.workers) / 1e6)
+        busy, stolen = (shard.pacers(what) for what in ("machine_cpu_s", "stolen_s"))
+        about = f"{shard.pacer.name}: began {shard.pacer.clearing()[0] - played.close:.2f}, {busy:.0%} busy, {stolen:.0%} stolen"
+        made_late = round(shard.workers[0].named("products")[-1]["made_late"] / 1e6)
+        work = shard.work
+        return [work["shard"], shard.ended - played.close, work["bids"], work["exchanges"], sent_mb, made_late, *shard.waits_s, about]
 
     head = ["shard", "computed", "bids", "exchanges", "MB", "million triples made late", "its last stream: computing", "hops", "more for peers", "for triples"]
-    return table([*head, "who set the pace"], sorted((row(*item) for item in by_shard.items()), key=lambda cells: str(cells[1])))
+    return table([*head, "who set the pace"], map(row, sorted(played.shards(), key=lambda shard: shard.ended)))
 
 
 def last_players(played: Round) -> str:
@@ -235,11 +301,8 @@ def last_players(played: Round) -> str:
 
 def describe(played: Round) -> Iterator[str]:
     sent, saved = (sum(player.figures[key] for player in played.players) for key in ("bids_sent", "bids_saved"))
-    moved_s = max(player.figures["close_moved_us"] for player in played.players) / 1e6
-    yield f"### Round {played.number}: {saved:,} of {sent:,} bids saved" + (f", and the close moved by {moved_s:.1f} s" if moved_s else "")
-    if leads := [item for player in played.players for item in player.figures.get("unsaved_lead", {}).items()]:
-        earliest_s = max(int(micros) for micros, _ in leads) / 1e6
-        timely = sum(count for micros, count in leads if int(micros) >= MARGIN_S * 1e6)
-        yield f"The earliest unsaved bid was due {earliest_s:.2f} s before the close, and {timely:,} were due {MARGIN_S} s or more before it."
-    for part in (limit, phases, requests, shares, shards, last_players):
+    yield f"### Round {played.number}: {saved:,} of {sent:,} bids saved"
+    if unsaved := played.leads("unsaved"):
+        yield f"The earliest unsaved bid was due {max(unsaved):.2f} s before the close."
+    for part in (phases, requests, shares, shards, last_players):
         yield part(played)

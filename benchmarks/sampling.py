@@ -29,6 +29,10 @@ class Sample(NamedTuple):
     sent_bytes: int = 0
     disk_busy_s: float = 0
     lost_packets: int = 0
+    # The part of `own_cpu_s` that was spent in the kernel.
+    own_kernel_s: float = 0
+    # Cores that were idle while something waited for a disk.
+    disk_wait_s: float = 0
 
 
 def read_proc(number: int | None, file: str) -> str:
@@ -73,14 +77,16 @@ class Meter:
         self.sent = Path("/sys/class/net", interface, "statistics/tx_bytes")
         # A process that has ended keeps its last figure.
         self.ticks: dict[int, int] = {}
+        self.kernel_ticks: dict[int, int] = {}
 
     def sample(self, processes: Iterable[int]) -> Sample:
         pages = 0
         for number in processes:
             if fields := status_of(number):
                 self.ticks[number] = int(fields[11]) + int(fields[12])
+                self.kernel_ticks[number] = int(fields[12])
                 pages += int(fields[21])
-        user, nice, system, _idle, _waiting, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+        user, nice, system, _idle, waiting, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
         disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
         return Sample(
             at=round(time.time(), 3),
@@ -91,6 +97,8 @@ class Meter:
             sent_bytes=int(self.sent.read_text()),
             disk_busy_s=sum(int(disk[12]) for disk in disks if Path("/sys/block", disk[2], "device").exists()) / 1000,
             lost_packets=lost_packets(),
+            own_kernel_s=sum(self.kernel_ticks.values()) / TICKS_A_SECOND,
+            disk_wait_s=waiting / TICKS_A_SECOND,
         )
 
 

@@ -12,6 +12,7 @@ from collections import Counter
 from pathlib import Path
 
 from large import ROOT, check_results, reports_in
+from overview import overview
 from phases import Json, Machine, Player, Round, Worker, describe
 from sampling import LOG_FILTER, SAMPLE_S, Meter, Sample, in_sessions, processor, read_proc, steps_in
 
@@ -38,8 +39,8 @@ def one(args: Namespace) -> None:
         events = (json.loads(line) for line in history if '"event":"closes"' in line)
         closes = sorted({event["round"]: event["close_us"] / 1e6 for event in events}.items())
     print(f"All on {cores} cores of {nodes.processor}, so each side's other programs are the other side.")
-    for (number, close), figures in zip(closes, json.loads((out / "waits.json").read_text()), strict=True):
-        show(args, number, close, logs, [Player(players, figures)])
+    waits = json.loads((out / "waits.json").read_text())
+    show([gather(args, number, close, logs, [Player(players, figures)]) for (number, close), figures in zip(closes, waits, strict=True)])
     subprocess.run([sys.executable, "-B", ROOT / "verify/oracle/oracle.py", out / "agreed", out / "results.jsonl"], check=True, stdout=sys.stderr)
     print("\nEvery result is right.")
 
@@ -73,18 +74,26 @@ def many(args: Namespace) -> None:
     ]
     closes = sorted((int(it[1]), float(it[2])) for _, line in players[0]["steps"] if (it := re.fullmatch(r"round (\d+) closes at (.*)", line)))
     print("Processors: " + "; ".join(f"{count} of {name}" for name, count in Counter(machine.processor for machine in machines.values()).items()) + ".")
+    rounds = []
     for index, (number, close) in enumerate(closes):
         parts = [Player(machines[player["host"]], part["rounds"][index]["figures"]) for player in players for part in player["slices"]]
-        show(args, number, close, logs, parts)
+        rounds.append(gather(args, number, close, logs, parts))
+    show(rounds)
     if check_results(site, players) is None:
         sys.exit("not every result is known to be right")
     print("\nEvery result is right.")
 
 
-def show(args: Namespace, number: int, close: float, logs: list[tuple[str, Machine, list[Json]]], players: list[Player]) -> None:
+def gather(args: Namespace, number: int, close: float, logs: list[tuple[str, Machine, list[Json]]], players: list[Player]) -> Round:
     workers = [Worker(name, machine, [step for step in steps if step["round"] == number]) for name, machine, steps in logs]
-    for part in describe(Round(number, close, workers, players, args.rtt_ms / 2000, args.mbit * 125_000)):
-        print(f"\n{part}")
+    return Round(number, close, workers, players, args.rtt_ms / 2000, args.mbit * 125_000)
+
+
+def show(rounds: list[Round]) -> None:
+    print(f"\n{overview(rounds)}")
+    for played in rounds:
+        for part in describe(played):
+            print(f"\n{part}")
 
 
 def main() -> None:

@@ -72,6 +72,9 @@ pub struct Figures {
     /// By the clock, one sample for each bid that was not saved: how long before the close it was due.
     #[serde(default)]
     pub unsaved_lead: Waits,
+    /// The same for each bid whose receipts took over half a second.
+    #[serde(default)]
+    pub slow_lead: Waits,
     /// The furthest that any client was told that a close had moved.
     pub close_moved_us: u64,
     /// Samples at an even pace, from each process that played parties.
@@ -89,6 +92,7 @@ impl Figures {
         self.close_to_result.add(&other.close_to_result);
         self.close_to_party.add(&other.close_to_party);
         self.unsaved_lead.add(&other.unsaved_lead);
+        self.slow_lead.add(&other.slow_lead);
         self.lag.add(&other.lag);
         self.close_moved_us = self.close_moved_us.max(other.close_moved_us);
     }

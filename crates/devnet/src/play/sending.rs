@@ -18,6 +18,8 @@ use std::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+/// See [`Figures::slow_lead`].
+const SLOW_RECEIPTS: Duration = Duration::from_millis(500);
 const ROWS_A_TASK: usize = 2048;
 /// At full speed, a party goes on while the sheets of fewer moments than this are unsettled.
 const MOMENTS_IN_FLIGHT: usize = 1_024;
@@ -44,6 +46,8 @@ pub(super) struct Bidding {
     waits: Vec<(Duration, u64)>,
     /// By the clock: how long before the close some bids were due that were not saved, and how many.
     unsaved: Vec<(Duration, u64)>,
+    /// The same for bids whose receipts were slow.
+    slow: Vec<(Duration, u64)>,
     pub close_moved: Duration,
     pub last_verdict: Option<Time>,
 }
@@ -98,7 +102,10 @@ pub(super) async fn bid(
                 Either::Right(play.host.spawn(async move {
                     let mut settled = submitting.await?.settle().await?;
                     let unsaved = (bids - settled.saved.len()) as u64;
-                    settled.unsaved = (unsaved > 0).then(|| ((opens + lasts).since(due), unsaved));
+                    let lead = (opens + lasts).since(due);
+                    settled.unsaved = (unsaved > 0).then_some((lead, unsaved));
+                    let slow = settled.waits.iter().filter(|it| it.0 > SLOW_RECEIPTS);
+                    settled.slow = slow.map(|&(_, bids)| (lead, bids)).collect();
                     Ok(settled)
                 }))
             }
@@ -243,6 +250,7 @@ struct Settled {
     waits: Vec<(Duration, u64)>,
     /// See [`Bidding::unsaved`].
     unsaved: Option<(Duration, u64)>,
+    slow: Vec<(Duration, u64)>,
     last_verdict: Option<Time>,
 }
 
@@ -282,6 +290,7 @@ impl Bidding {
         self.sheets_sent += moment.sheets;
         self.waits.extend(moment.waits);
         self.unsaved.extend(moment.unsaved);
+        self.slow.extend(moment.slow);
         self.last_verdict = self.last_verdict.max(moment.last_verdict);
     }
 
@@ -293,6 +302,7 @@ impl Bidding {
             sum.sheets_sent += part.sheets_sent;
             sum.waits.extend(part.waits);
             sum.unsaved.extend(part.unsaved);
+            sum.slow.extend(part.slow);
             sum.close_moved = sum.close_moved.max(part.close_moved);
             sum.last_verdict = sum.last_verdict.max(part.last_verdict);
         }
@@ -312,6 +322,9 @@ impl Bidding {
         }
         for &(lead, bids) in &self.unsaved {
             figures.unsaved_lead.note(lead, bids);
+        }
+        for &(lead, bids) in &self.slow {
+            figures.slow_lead.note(lead, bids);
         }
         figures
     }
