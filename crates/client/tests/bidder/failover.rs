@@ -9,8 +9,9 @@ use bulkhead_protocol::{
     limits::Quota,
     motion::{Bidder, Change, Schedule},
 };
-use bulkhead_simulator::Machine;
+use bulkhead_simulator::{Machine, World};
 use futures::future::join_all;
+use rand::RngExt;
 use std::time::Duration;
 
 const HOP: Duration = Duration::from_millis(30);
@@ -153,6 +154,94 @@ fn with_two_down_a_thirds_worker_loses_power() {
 #[test]
 fn with_two_down_a_thirds_worker_is_killed() {
     lose_a_worker_with_two_down(|it| _ = it.kill());
+}
+
+const STARVED_TIME: Duration = Duration::from_secs(145);
+
+/// Each worker runs and stands still by turns, for up to so many seconds. So does a VM on a crowded host.
+async fn starve(world: &World, workers: &[Machine], run_s: u32, stall_s: u32) {
+    let end = world.now() + STARVED_TIME;
+    let up_to = |seconds| world.sleep(world.rng().random_range(Duration::ZERO..seconds * SECOND));
+    let starve = async |worker: &Machine| {
+        while world.now() < end {
+            up_to(run_s).await;
+            worker.pause();
+            up_to(stall_s).await;
+            worker.resume();
+        }
+    };
+    join_all(workers.iter().map(starve)).await;
+}
+
+fn took(exchange: &Exchange, path: &str) -> u64 {
+    exchange.world.paths().get(path).map_or(0, |it| *it)
+}
+
+#[test]
+fn starved_workers_do_not_keep_handing_their_shards_to_each_other() {
+    for (run_s, stall_s) in [(12, 3), (6, 3), (16, 6)] {
+        in_a_rush(1, async |rush| {
+            rush.take_two_down().await;
+            let of = |operator| [1, 2].map(|number| rush.exchange.node(operator, number));
+            let workers = Vec::from_iter((0..5).flat_map(of));
+            let fault = async {
+                rush.at(-25_000).await;
+                starve(&rush.exchange.world, &workers, run_s, stall_s).await;
+            };
+            let wait = rush.bid_during(fault).await;
+            let moves = took(&rush.exchange, "shard-moved");
+            println!("stalls of up to {stall_s} s: {moves} moves, results after {wait:?}");
+            // An operator may be mistaken once before it has seen any lag, and once as that grows.
+            assert!(moves <= 2 * 5, "shards moved {moves} times");
+        });
+    }
+}
+
+#[test]
+fn a_worker_that_is_lost_after_lagging_is_still_replaced() {
+    in_a_rush(1, async |rush| {
+        let owner = owners(&rush.exchange).await.remove(0);
+        rush.take_two_down().await;
+        let fault = async {
+            for millis in [-20_000, -15_000] {
+                rush.at(millis).await;
+                owner.pause();
+                rush.at(millis + 1_200).await;
+                owner.resume();
+            }
+            rush.at(-1_000).await;
+            owner.crash_silently();
+        };
+        let wait = rush.bid_during(fault).await;
+        assert_eq!(took(&rush.exchange, "shard-moved"), 1);
+        assert!(wait < 30 * SECOND, "{wait:?}");
+    });
+}
+
+/// Each mirror begins with a copy of all journals, and each that is dropped has held up the receipts for a second.
+#[test]
+fn a_spare_that_keeps_falling_behind_is_sent_ever_fewer_mirrors() {
+    let mut setup = Setup::default();
+    setup.policy.spares = 1;
+    test_with(setup, async |exchange| {
+        let world = &exchange.world;
+        let carrier = exchange.client(CARRIER).await;
+        world.sleep(A_WHILE).await;
+        let owner = owners(&exchange).await.remove(0);
+        let mut spares = [1, 2].map(|it| exchange.node(0, it)).to_vec();
+        spares.retain(|it| it.name() != owner.name());
+        let bidding = async {
+            let end = world.now() + STARVED_TIME;
+            while world.now() < end {
+                assert_eq!(send(&carrier, offer(0, 100)).await, Fate::Saved);
+                world.sleep(2 * BID_GAP).await;
+            }
+        };
+        futures::join!(starve(world, &spares, 2, 3), bidding);
+        let drops = took(&exchange, "mirror-dropped");
+        println!("{drops} mirrors were dropped");
+        assert!((1..=12).contains(&drops), "{drops} mirrors were dropped");
+    });
 }
 
 /// Finding 1941. The two have lost only their control nodes, so their gateways still answer.

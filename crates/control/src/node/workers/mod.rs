@@ -3,6 +3,7 @@
 //! A worker is fed only once the control node has caught up, and while it holds its seat (`seats`).
 
 mod feeding;
+mod lateness;
 mod placing;
 mod presence;
 mod reports;
@@ -40,6 +41,8 @@ pub(super) struct Workers {
     /// The `Feed::Start` that was last sent, with the height of its ledger. After a restart all
     /// workers call at once, and each gives up if it is not fed within seconds.
     start: Option<(u64, EncodedFeed)>,
+    /// How often a healthy one reports.
+    report_period: Duration,
     /// When we last looked the workers over.
     tended: Instant,
     /// Whether that was overdue.
@@ -94,7 +97,12 @@ impl Workers {
     pub fn new(context: &NodeContext, layout: &Layout) -> Self {
         let tended = context.host.now();
         let last_in_touch = context.host.now();
+        let report_period = match context.config.policy.spares {
+            0 => timing::HEARTBEAT,
+            _ => timing::SPARED_HEARTBEAT,
+        };
         let mut workers = Self {
+            report_period,
             all: Vec::new(),
             waiting: Vec::new(),
             start: None,
@@ -116,7 +124,7 @@ impl Workers {
         self.all.push(Worker {
             address: address.into(),
             link: None,
-            presence: Presence::new(now),
+            presence: Presence::new(self.report_period, now),
             serving: BTreeSet::new(),
             holding: BTreeSet::new(),
             mirrors: Vec::new(),
@@ -147,6 +155,16 @@ impl Workers {
         self.all.iter().filter_map(Worker::awaited_word)
     }
 
+    /// How much longer than usual a silent worker is waited for. All share the load that has made one
+    /// of them late, and most of all the one that takes its shard.
+    fn allowance(&self, now: Instant) -> Duration {
+        let allowances = self
+            .all
+            .iter()
+            .map(|it| it.presence.lateness.allowance(now));
+        allowances.max().unwrap_or_default()
+    }
+
     fn health(&self, now: Instant, lost_after: Duration) -> Vec<(&str, Health)> {
         // One that waits for its feed has had no chance to report.
         let is_waiting = |worker: &Worker| {
@@ -154,7 +172,7 @@ impl Workers {
                 .iter()
                 .any(|link| link.address == worker.address)
         };
-        let lost_after = lost_after.max(2 * timing::SUSPECT_AFTER);
+        let lost_after = lost_after.max(2 * timing::SUSPECT_AFTER) + self.allowance(now);
         let health = |worker: &Worker| {
             if worker.is_alive(now) {
                 Health::Alive

@@ -1,7 +1,7 @@
 //! Acting on the [`placement`](crate::placement) rules: giving shards their homes, moving them, and
 //! saying so to workers and peers.
 
-use super::shard_keys;
+use super::{Worker, shard_keys};
 use crate::{
     Error, NodeContext,
     message::DeploymentProgress,
@@ -313,6 +313,10 @@ impl ControlNode {
                 to,
                 "a shard has moved"
             );
+            let is_former = |it: &&mut Worker| former_homes.get(shard) == Some(&it.address);
+            if let Some(former) = self.workers.all.iter_mut().find(is_former) {
+                former.presence.note_shard_taken();
+            }
             if !is_untouched(&self.placing.fresh, *shard) {
                 self.placing.fresh.remove(shard);
                 // Its old worker may have been giving receipts, and been unable to tell us.

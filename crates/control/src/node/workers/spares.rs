@@ -46,17 +46,18 @@ impl ControlNode {
         survey: &Survey,
     ) -> Option<String> {
         let layout = &self.vault.contents.layout;
-        let health = self.workers.health(survey.now, Duration::ZERO);
         let home = layout.homes.get(&shard)?;
         let owner = self.workers.all.iter().find(|it| it.address == *home)?;
         let is_calling = self.workers.waiting.iter().any(|it| it.address == *home);
-        if is_calling || survey.now.since(owner.presence.heard) < self.patience_with(owner) {
+        let silence = survey.now.since(owner.presence.heard);
+        if is_calling || silence < self.patience_with(owner) + self.workers.allowance(survey.now) {
             return None;
         }
         let alive = self.workers.all.iter().filter(|it| it.is_alive(survey.now));
         let mut fit = alive.filter(|it| layout.has_room(&it.address, shard, survey));
         let chosen = if (survey.may_move)(shard) {
             // Rounds go on meanwhile, so its worker has some more time to restart.
+            let health = self.workers.health(survey.now, Duration::ZERO);
             if !health.contains(&(home, Health::Lost)) {
                 return None;
             }

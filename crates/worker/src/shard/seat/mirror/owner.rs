@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -30,8 +31,11 @@ use tokio::sync::oneshot;
 const SENDINGS_MAX: u32 = 4;
 /// The same while nothing waits for the spare.
 const UNBOUND_SENDINGS_MAX: u32 = 40;
-/// Between one mirror and the next.
-const PAUSE: Duration = Duration::from_secs(2);
+/// A longer batch is sent again only if the spare's machine lacks it. It would fill the line that has made it late.
+const REPEATED_BYTES_MAX: usize = 16 << 10;
+/// Between one mirror and the next. Each begins with a copy of all journals, which a spare that has fallen
+/// behind cannot afford. So the pause doubles with each mirror that has lasted less than the longest pause.
+const PAUSES: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(16);
 /// Further answers are dropped, and their bidders ask again.
 const HELD_ANSWERS_MAX: usize = 1 << 14;
 
@@ -226,6 +230,7 @@ pub async fn keep_mirrored(
     incarnation: Incarnation,
 ) -> Result<(), Error> {
     let worker = &server.worker;
+    let mut pause = *PAUSES.start();
     for serial in 0.. {
         let name = MirrorName {
             deployment: server.deployment,
@@ -248,16 +253,22 @@ pub async fn keep_mirrored(
             worker.spares.until(|spares| !spares.contains(&spare)).await;
             drop_in_log(&server, name).await;
         };
+        let began = worker.host.now();
         tokio::select! {
             biased;
             () = is_unwanted => {}
             ended = send_updates(&server, name, &spare) => ended?,
         }
         drop_in_log(&server, name).await;
+        let has_copied = server.mirroring.0.read(|state| state.phase) != Phase::Alone;
         for send in server.mirroring.0.update(State::go_alone) {
             send();
         }
-        worker.host.sleep(PAUSE).await;
+        if !has_copied || worker.host.now().since(began) > *PAUSES.end() {
+            pause = *PAUSES.start();
+        }
+        worker.host.sleep(pause).await;
+        pause = (2 * pause).min(*PAUSES.end());
     }
     Ok(())
 }
@@ -345,8 +356,10 @@ async fn deliver(server: &ShardServer, link: &mut Link, batch: &Batch) -> Option
         Phase::Bound => SENDINGS_MAX,
         Phase::Alone | Phase::Copying => UNBOUND_SENDINGS_MAX,
     };
-    for _ in 0..sendings {
-        link.sender.send(frame.clone());
+    for sending in 0..sendings {
+        if sending == 0 || frame.len() <= REPEATED_BYTES_MAX || !link.sender.is_acknowledged() {
+            link.sender.send(frame.clone());
+        }
         let confirmation = async {
             while codec::decode(&link.receiver.recv().await?) != Ok(batch.number) {}
             Some(())
