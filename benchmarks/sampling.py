@@ -6,7 +6,8 @@ import resource
 import socket
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -52,6 +53,16 @@ def in_sessions(leaders: Iterable[int | None]) -> list[int]:
     sessions = set(map(str, leaders))
     numbers = (int(name) for name in os.listdir("/proc") if name.isdigit())
     return [number for number in numbers if sessions.intersection(status_of(number)[3:4])]
+
+
+def threads(process: int) -> list[Path]:
+    return list(Path(f"/proc/{process}/task").glob("*"))
+
+
+def hold_to(process: int, cores: Collection[int]) -> None:
+    for thread in threads(process):
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread.name), cores)
 
 
 def interface_towards(host: str) -> str:

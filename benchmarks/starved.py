@@ -17,6 +17,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from sampling import hold_to, threads
+
 ROOT = Path(__file__).resolve().parent.parent
 OPTIONS = "--window 60 --rtt-ms 60 --mbit 10000 --choose-versions --follow miles --fault kill:5 --fault kill:6"
 COUNTED_S = 66
@@ -30,10 +32,6 @@ def cores(text: str) -> range:
     return range(int(first), int(last or first) + 1)
 
 
-def threads(process: int) -> list[Path]:
-    return list(Path(f"/proc/{process}/task").glob("*"))
-
-
 def children(process: int) -> Iterator[int]:
     for thread in threads(process):
         with suppress(OSError):
@@ -43,9 +41,7 @@ def children(process: int) -> Iterator[int]:
 def starve_workers(run: int, allowed: range) -> None:
     for child in children(run):
         if b"\0worker\0" in Path(f"/proc/{child}/cmdline").read_bytes():
-            for thread in threads(child):
-                with suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread.name), allowed)
+            hold_to(child, allowed)
 
 
 def until_bidding(run: "subprocess.Popen[bytes]", log: Path) -> None:

@@ -11,19 +11,24 @@ from argparse import Namespace
 from collections import Counter
 from pathlib import Path
 
-from large import ROOT, check_results, reports_in
+from large import OPERATORS, ROOT, check_results, reports_in
 from overview import overview
 from phases import Json, Machine, Player, Round, Worker, describe
-from sampling import LOG_FILTER, SAMPLE_S, Meter, Sample, in_sessions, processor, read_proc, steps_in
+from sampling import LOG_FILTER, SAMPLE_S, Meter, Sample, hold_to, in_sessions, processor, read_proc, steps_in
 
 
 def one(args: Namespace) -> None:
     out = args.out.resolve()
     network = ["--rtt-ms", args.rtt_ms, "--mbit", args.mbit * args.workers, "--workers", args.workers]
     command = [args.lab, "run", args.rule, args.workload, "--out", out, *network, *args.more]
-    run = subprocess.Popen(list(map(str, command)), env={"BULKHEAD_LOG": LOG_FILTER, **os.environ}, stdout=sys.stderr, start_new_session=True)
+    environment = {"BULKHEAD_LOG": LOG_FILTER, **os.environ}
+    own_cores = []
+    if args.core_each:
+        own_cores = set_cores_aside(OPERATORS * args.workers)
+        environment |= {"BULKHEAD_LIGHT_THREADS": "1", "BULKHEAD_HEAVY_THREADS": "1"}
+    run = subprocess.Popen(list(map(str, command)), env=environment, stdout=sys.stderr, start_new_session=True)
     try:
-        node_samples, player_samples = sample_until_done(run)
+        node_samples, player_samples = sample_until_done(run, own_cores)
     finally:
         run.terminate()
     if run.returncode != 0:
@@ -32,7 +37,7 @@ def one(args: Namespace) -> None:
     faulty = {f"operator-{number}" for word in args.more for number in re.findall(r"^[a-z-]+:(\d)(?:@|$)", word)}
     files = [file for file in sorted(out.glob("disks/*/worker-*.log")) if file.parent.name not in faulty]
     cores = len(os.sched_getaffinity(0))
-    nodes = Machine("nodes", processor(), cores, node_samples, len(files))
+    nodes = Machine("nodes", processor(), len(files) if own_cores else cores, node_samples, len(files))
     players = Machine("players", processor(), cores, player_samples, len(files))
     logs = [(f"{file.parent.name}/{file.stem}", nodes, steps_in(file.read_text().splitlines())) for file in files]
     with (out / "history.jsonl").open() as history:
@@ -45,13 +50,23 @@ def one(args: Namespace) -> None:
     print("\nEvery result is right.")
 
 
-def sample_until_done(run: "subprocess.Popen[bytes]") -> tuple[list[Sample], list[Sample]]:
-    """Of the nodes, and of the players."""
+def set_cores_aside(count: int) -> list[int]:
+    """Keeps this process and those that it starts off them. Every second one stays idle, since two may be threads of one core."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[2 * count :])
+    return cores[: 2 * count : 2]
+
+
+def sample_until_done(run: "subprocess.Popen[bytes]", own_cores: list[int]) -> tuple[list[Sample], list[Sample]]:
+    """Of the nodes, and of the players. Each worker is held to one of `own_cores`, if there are any."""
     meters = Meter("lo"), Meter("lo")
     samples: tuple[list[Sample], list[Sample]] = [], []
     while run.poll() is None:
         everyone = in_sessions([run.pid])
         nodes = {number for number in everyone if "\0--config" in read_proc(number, "cmdline")}
+        workers = sorted(number for number in nodes if "\0worker\0" in read_proc(number, "cmdline"))
+        for worker, core in zip(workers, own_cores, strict=False):
+            hold_to(worker, [core])
         for _ in range(10):
             for taken, meter, processes in zip(samples, meters, (nodes, set(everyone) - nodes), strict=True):
                 taken.append(meter.sample(processes))
@@ -106,6 +121,7 @@ def main() -> None:
     added.add_argument("workload", type=Path)
     added.add_argument("--out", type=Path, default=ROOT / "target/table")
     added.add_argument("--workers", type=int, default=1, help="for each operator")
+    added.add_argument("--core-each", action="store_true", help="hold each worker to a core of its own")
     added.add_argument("--lab", type=Path, default=ROOT / "target/release/bulkhead-lab")
     added.add_argument("--rule", type=Path, default=ROOT / "examples/lane.bh")
     added = ways.add_parser("many", help="from a run of large.py")
