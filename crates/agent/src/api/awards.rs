@@ -95,6 +95,10 @@ fn day(text: Option<String>, default: &str) -> Result<String, Problem> {
 }
 
 /// This party's awards, under every version of the rule
+///
+/// A new or long-idle folder finds its awards in the background, the latest first, so ask for a small `limit` at first.
+/// It reads only the rounds in which it has an award if all auctions are loads, and the rule names each winner to the
+/// operators. Otherwise it reads every round that it has missed. A search that finds little reads all awards from disk.
 #[utoipa::path(get, path = "/v1/awards", params(Search), responses(
     (status = OK, description = "The newest first", body = Vec<Award>),
 ))]

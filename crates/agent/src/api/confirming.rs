@@ -122,6 +122,7 @@ async fn confirm_offered(
 /// Drop auctions, or stand by for them no more
 ///
 /// This sends `false` as the bid `confirm` in each. The last answer before the close counts.
+/// If the quota has no room, it is sent as a withdrawal, which operators can see before the close.
 #[utoipa::path(post, path = "/v1/rounds/{round}/drop", params(Round, Options, Naming),
     request_body(content = Vec<u32>, description = "The auctions' numbers"), responses(Sending))]
 async fn drop_offered(

@@ -121,6 +121,13 @@ fn check_url(url: &str) -> Result<(), &'static str> {
 }
 
 /// What has happened to this party, in order
+///
+/// Ids rise, with gaps, and are the same on every folder of the party. A folder gives nothing past a round that it has
+/// yet to read. `award.dropped` comes before any award to a backup, and an award before `load.awarded`. An offer looks
+/// like an award with the `id` 0.
+///
+/// An id of release 4760f03e or an earlier one gets 422. Finish those with `earlier=true`. Then begin again with 0, and
+/// skip each `key` that you know.
 #[utoipa::path(get, path = "/v1/events", params(Page), responses(
     (status = OK, description = "The oldest first, and 1,000 at most", body = Vec<Event>),
 ))]
@@ -155,6 +162,18 @@ async fn webhook(State(context): Shared, Extension(caller): Extension<Caller>) -
 ///
 /// For the owner only. Events are signed as Standard Webhooks, and sent in order until the receiver answers 2xx.
 /// Another address gets another secret.
+///
+/// - To change only the secret, delete the webhook, and set it again with `after`.
+/// - The header `webhook-id` is the event's key, or a name for the whole list if there is a `batch`.
+/// - The receiver has 30 seconds to answer. The pause between tries grows from a quarter of a second to 30.
+/// - Only the last request's events can come again, unless the folder is restored from a backup.
+/// - The receiver's certificate must be one that this machine trusts, or whose authority is in `SSL_CERT_FILE`. A
+///   self-signed one must be in that file, and say `CA:FALSE`. No redirect or proxy is followed.
+/// - Over plain http on Linux, the agent sends only to a process of its own user, of root, or of the user who had the
+///   port when the webhook was set. So start the receiver first, and let a sandbox allow `AF_NETLINK`. On other systems
+///   use https, since any user could take the port.
+/// - The `data` of a notice has the `round` and its `auctions`. `loads.listed` has up to 1,000, and comes again after a
+///   restart for those that are still open.
 #[utoipa::path(put, path = "/v1/webhook", request_body = NewWebhook, responses(
     (status = OK, description = "It is on disk", body = WebhookStatus),
 ))]

@@ -348,6 +348,9 @@ async fn signed_rows(
 /// A CSV file has the columns `reference`, the parameters that a poster chooses, and perhaps `withdraw`, `network` and those of the
 /// poster's own inputs, such as `terms.reserve`. If any row is wrong, none is sent. A row changes the live load of its
 /// reference only with `replace`, and is passed over if that load has ended. So it is safe to send a file again.
+///
+/// A date before yesterday or an amount of zero gets 409 without `unusual`. If the open auction awards a load before
+/// its replacement is listed, the replacement is refused, with the event `load.refused`.
 #[utoipa::path(post, path = "/v1/loads", params(Options, Naming), responses(PostingAnswer),
     request_body(content((Vec<NewLoad> = "application/json"), (String = "text/csv"))))]
 async fn post_loads(
@@ -382,6 +385,7 @@ async fn load(
 /// Post or change one load
 ///
 /// A change makes a new load, with another id, from the next round on.
+/// A reference whose load has ended gets 409, unless `again` has that load's id.
 #[utoipa::path(put, path = "/v1/loads/{reference}", params(LoadPath, Options, Naming), request_body = LoadBody, responses(PostingAnswer))]
 async fn put_load(
     State(context): Shared,
@@ -404,6 +408,7 @@ async fn put_load(
 /// Change a load's terms
 ///
 /// In an auction that takes bids they count at once, and in its later ones too. Otherwise the load is posted again with them.
+/// As a round opens, the request waits for its auctions, and fails if that takes over 20 seconds.
 #[utoipa::path(put, path = "/v1/loads/{reference}/terms", params(LoadPath, Waiting, Naming), responses(PostingAnswer),
     request_body(content = Object, description = "All of the poster's own inputs, by name"))]
 async fn change_terms(
@@ -459,6 +464,7 @@ async fn cancel(
 /// Cancel a load
 ///
 /// An auction that is open may still award it, so it is free only once its state is `cancelled` or `expired`.
+/// After a 503, send the request again.
 #[utoipa::path(delete, path = "/v1/loads/{reference}", params(LoadPath, Waiting), responses(
     (status = OK, description = "It has ended without an award", body = Load),
     (status = ACCEPTED, description = "The cancellation is saved, and takes effect with the next round", body = Load),

@@ -84,7 +84,10 @@ type Answer<T> = Result<Json<T>, Problem>;
         description = "Bid and post auctions as one party, and read verified results. A program connects to agent.sock in the \
             bidder's folder, or with a colleague's token to the https address. The plain port is for the page alone. Any error is a \
             Problem: 503 while too few operators answer. An integer beyond 2^53 - 1 is written \
-            as a string, unless the request has `Prefer: exact-integers`. A request with the header `If-Deployment: NAME` gets 412 once the owner has accepted a later version of the rule."
+            as a string, unless the request has `Prefer: exact-integers`. A request with the header `If-Deployment: NAME` gets 412 once the owner has accepted a later version of the rule. \
+            Requests count in the order of their connections, and each connection carries one. A request that a later one has overtaken \
+            gets 409, and none of it is sent. The agent keeps as many connections as a quarter of its limit on open files, and then closes \
+            the oldest. The header `Lost-Rounds` of an answer counts the status's `lost_rounds`."
     ),
     components(schemas(Problem, Sent, crate::driver::loads::Posted))
 )]
@@ -190,6 +193,11 @@ pub struct Round {
 pub struct Naming {
     /// Your own name for this request, new for each in a round. A repeat with the same name signs nothing,
     /// costs no quota, and is answered as the first would be now, also after the close.
+    ///
+    /// A name holds for the whole party, on any of its folders. A repeat's values are ignored, so a change needs a new
+    /// name. A used name with other slots or references gets 422. A repeat of a load's request is known for four
+    /// rounds, on the folder that sent it. After that it replaces the load with itself. A repeat without a name uses
+    /// quota again, and gets 409 after the close even if the first was saved.
     #[param(rename = "Idempotency-Key")]
     key: Option<String>,
 }

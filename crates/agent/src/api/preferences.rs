@@ -119,6 +119,10 @@ async fn following(State(context): Shared) -> Result<Json<Followed>, Problem> {
 ///
 /// Give a list of values for some of the rule's parameters, as in `{"origin": ["Norfolk, VA"], "equipment": ["Van", "Reefer"]}`.
 /// An auction is followed if it has one of the values in each. The operators see what a party follows.
+///
+/// It takes up to 256 values. The agent also lists the auctions that name this party or have a bid of its own, and the
+/// first of each group. You can still bid in any auction by its number, but standing bids go only to followed ones.
+/// `{}` follows all again, and so does a new version of the rule.
 #[utoipa::path(put, path = "/v1/following", request_body = Object, responses(
     (status = OK, description = "It is on disk", body = Object),
 ))]

@@ -105,6 +105,10 @@ fn read_terms(bidder: &Bidder, body: &[u8]) -> Result<StandingTerms, Problem> {
 /// A change keeps the count of wins, so it is safe to repeat a request. It is kept only once its open bids have the
 /// new value, and those beyond the new cap are withdrawn. The input, the limits, the search and `won_by` say what is
 /// counted, and cannot be changed.
+///
+/// Operators see where a party bids, so that must not depend on a secret. A rate is therefore refused if it could
+/// overflow its field within the limits. A standing bid for a package is placed only where the whole group is within
+/// its limits and its cap. If the quota is short, it bids as far as that allows.
 #[utoipa::path(put, path = "/v1/standing-bids/{name}", params(Name, Options), request_body = StandingTerms, responses(
     (status = OK, description = "It is on disk, or this is its preview", body = KeptOrPreviewed),
     (status = CONFLICT, description = "The name is taken, no open auction matches, its open bids cannot be changed, or a later request came first", body = Problem),

@@ -126,6 +126,8 @@ async fn issue_token(
 /// Revoke a token
 ///
 /// For the owner alone. Its streams end too. What was bid with it stands.
+/// The agent does not record which token sent what. The revocation is also saved with the operators, so after each
+/// start colleagues get 503 until the agent has asked them.
 #[utoipa::path(delete, path = "/v1/tokens/{name}", params(("name" = String, Path)), responses(
     (status = OK, description = "Whose it was", body = Colleague),
     (status = NOT_FOUND, description = "No token has that name", body = Problem),

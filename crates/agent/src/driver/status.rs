@@ -38,6 +38,8 @@ pub struct Status {
     /// False while the agent looks through rounds that it has missed, and until the operators have first answered.
     has_all_awards: bool,
     /// What the operators have lost in a disaster before this folder read it. No list has those awards.
+    /// Results show such a stage with `"lost": true`. If it is the latest round, the terms of older loads are lost too,
+    /// so those expire unsold and must be posted again. The agent asks for lost rounds again at each start.
     lost_rounds: Vec<LostRound>,
     /// The id of the latest event, or 0.
     latest_event: u64,

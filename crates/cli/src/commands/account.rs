@@ -49,6 +49,8 @@ enum Action {
     /// Write HOME/application.txt for the registrar, and print a new account's recovery code
     ///
     /// In a folder that has an account, it applies for further roles, or for another company or carrier number.
+    /// A party that came by --keep-party gets a further role only under its old number, so the
+    /// registrar's --first-number must be as low.
     Apply {
         /// As the rule calls it, such as carrier. HOME acts in the first role, and HOME/ROLE in each other
         #[arg(long = "role", value_name = "ROLE", value_parser = role)]
@@ -74,6 +76,9 @@ enum Action {
     /// Shut devices out, and replace the account's keys
     ///
     /// What is saved in the rounds that are open stands, until another device changes or withdraws it.
+    /// This prints `from_round`, the first round in which the removed devices have had no part. If
+    /// the operators ever lose a removal, each device that knew of it warns, and sends nothing
+    /// until you repeat it.
     RemoveDevice {
         /// As `show` lists them
         #[arg(required = true)]

@@ -115,6 +115,8 @@ enum Action {
     /// Show who may admit accounts and how many, or name or dismiss that registrar
     ///
     /// The quotas are those that `admit` would give if the whole budget came at once.
+    /// The budget reserves none of the deployment's capacity, but it does count towards a round's
+    /// time.
     Registrar(registrar::Options),
     /// List the auditors, or name or dismiss one
     ///

@@ -16,6 +16,17 @@ use std::{
 /// Holds a bidder's key, and offers a page and a JSON API to its owner on this machine until
 /// Ctrl-C. Prints the address of the page, which is a file in HOME. A program connects to the socket
 /// HOME/agent.sock. The API is described there at /openapi.json.
+///
+/// Paste the address into the browser, since other users can see a command's arguments. If a
+/// sandboxed browser cannot read HOME, copy page.html to a place that only you can write to. From
+/// another machine, use such a copy and an SSH tunnel with the same port at both ends.
+///
+/// Run it under a supervisor. After a failed write, as on a full disk, it takes no more changes,
+/// and exits with 1 once it can write again or the next result comes.
+///
+/// If it stops and names a damaged file journal-agent-*-state-*, remove that file. Your awards,
+/// events and loads come back, and you make your standing bids, tokens, webhook and settings again.
+/// If it names another journal, keep the folder, and go on from a new one with the same key.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The bidder's folder, from `bulkhead bidder HOME init`. Several share the process, each with its own socket and page
@@ -46,6 +57,9 @@ struct Sharing {
     #[arg(long, value_name = "HOST", requires = "listen")]
     name: Option<String>,
     /// A chain of certificates in PEM [default: one that the agent signs itself, in HOME/agent.pem]
+    ///
+    /// Remove agent.pem after a change of name or address. For `curl --cacert`, `openssl x509 -in
+    /// agent.pem` prints the certificate without its key.
     #[arg(long, value_name = "FILE", requires_all = ["listen", "certificate_key"])]
     certificate: Option<PathBuf>,
     /// The certificate's key in PEM

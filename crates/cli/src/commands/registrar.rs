@@ -38,7 +38,7 @@ pub struct Arguments {
 enum Action {
     /// Print what the applications in these files say, and accept none
     Review {
-        /// Text of any kind, such as mails or a form's CSV export, with any number of applications in it
+        /// Text of up to 256 MiB, such as mails or a form's CSV export, with any number of applications in it
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
