@@ -7,27 +7,39 @@ use std::{collections::BTreeMap, time::Duration};
 
 const NOTABLE_LAG_MS: f64 = 100.0;
 
-/// `report.json`. docs/running.md defines each figure.
+/// `report.json`. Beside it, `waits.json` says for each round how often each wait occurred, in
+/// microseconds. With `--cluster` the three `operator_` figures are 0.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct RunReport {
+    /// Rows of the workload, withdrawals and repeats among them.
     pub bids_sent: u64,
     pub bids_saved: u64,
     /// The operators against whom the log holds evidence.
     #[serde(rename = "named")]
     pub blamed: Vec<String>,
+    /// From when a saved row was due until its fifth receipt was verified, with all of the bidder's
+    /// own work. Without `--window`, a row is due when its party gets to it.
     pub receipt_ms: Percentiles,
-    /// From the scheduled close, even if an outage moved it.
+    /// From an auction's scheduled close, even if an outage moved it, until the slowest party that
+    /// gets it has verified and decrypted all its results. Without `--window`, it is from the last
+    /// receipt. With stages, the longest counts.
     pub close_to_result_ms: Percentiles,
     /// The furthest that an outage moved any close.
     pub close_moved_ms: f64,
-    /// How long the parties' tasks waited for a thread, around each close.
+    /// How long the parties' tasks waited for a thread, around each close. If it is not small
+    /// beside the two waits, those measure the load generator and not the cluster.
     #[serde(default)]
     pub player_lag_ms: Percentiles,
+    /// The triples that all rounds used, by the workers' own word. It is too low if every worker of
+    /// a shard has restarted or fetched a record.
     pub and_gates: u64,
     /// The most that followed one another in any window.
     pub exchanges: u64,
+    /// User and system time of every node, setting up and serving the record included.
     pub operator_cpu_s: f64,
+    /// The largest operator's, without what TLS and TCP add.
     pub operator_sent_bytes: u64,
+    /// The largest operator's sum of its processes' peaks.
     pub operator_peak_rss_bytes: u64,
     /// The bidders whom a result shows to have cheated.
     pub named_bidders: Vec<String>,
