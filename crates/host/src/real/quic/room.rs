@@ -33,7 +33,7 @@ const SHARD_BYTES_MAX: usize = Profile::Mpc.bytes_max(Side::Caller)
     + Profile::Mpc.bytes_max(Side::Listener)
     + Profile::Operator.bytes_max(Side::Caller)
     + Profile::Operator.bytes_max(Side::Listener);
-// `docs/limits.md` and the worker's budgets state this figure.
+// The worker's budgets state this figure.
 const _: () = assert!(SHARD_BYTES_MAX == 124 << 20);
 
 /// How long links stay on TCP after a first stall, which may only have been a pause of the peer's.

@@ -33,8 +33,7 @@ impl FaultInjector<'_> {
                 self.release(&member);
                 break;
             }
-            // A folder that has never held its seat would take it from its successor: see
-            // docs/limits.md.
+            // A folder that has never held its seat would take it from its successor.
             let record = cluster
                 .folder_on(node, &cluster.machine(&member[0]).image())
                 .await;

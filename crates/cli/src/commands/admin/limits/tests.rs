@@ -589,7 +589,7 @@ fn two_versions_of_lane_with_all_of_tidewater_fit_one_worker() {
     assert!(demand.plus(demand).is_within(worker), "{demand:?}");
 }
 
-/// `docs/limits.md` says how low a forecast can be.
+/// `docs/costs.md` says how low a forecast can be.
 #[test]
 fn the_default_quotas_allow_for_a_forecast_that_is_as_low_as_any_has_been() {
     let (mut ledger, rule) = deployed_far(&source_of("market"), 600);
