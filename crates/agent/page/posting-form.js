@@ -103,7 +103,7 @@ export class PostingForm {
       description && make("p.faint", description),
       make("div.fields", fields.labels),
     ]);
-    const reference = make("label", "reference", this.#reference, make("small", "Your own name for it, such as PO-4711. Only you see it."));
+    const reference = make("label", "reference", this.#reference, make("small", "Your own name for it, such as PO-4711. No carrier sees it."));
     fill(this.#details, make("h3", "details", make("small.faint", " (public)")), make("div.fields", this.#parameters.labels, reference), this.#network.element);
     const onsubmit = (/** @type {Event} */ event) => {
       event.preventDefault();
