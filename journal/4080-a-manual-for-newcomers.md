@@ -31,7 +31,7 @@ Words by `wc -w`.
 | writing rules | 12,136 | 9,000 | 8,377 |
 | limits | 2,568 | 1,300 | 1,056 |
 
-The grammar (about 400 words) and the definitions of a report (about 250) moved beside their code, and about 900 words went into OpenAPI and the help. These are not counted.
+The grammar (about 450 words) and the definitions of a report (about 200) moved beside their code, and about 1,000 words went into OpenAPI and the help. These are not counted.
 
 The first drafts of the trading and rule pages came out over 1,000 words under their budgets. They had lost facts that no message would tell, such as how a type that the author did not write grows. Those went back in.
 
