@@ -5,14 +5,14 @@ use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 use std::{task::Poll, time::Duration};
 
-const LIMITS: Limits = Limits {
+pub const LIMITS: Limits = Limits {
     kind: LinkKind::Bidder,
     frame_bytes: 32 << 20,
     queue_bytes: 64 << 20,
 };
 
 /// Runs in a task, so that Tokio's budget of operations applies.
-fn on_a_host<Test: Future<Output = ()> + Send + 'static>(test: impl FnOnce(Host) -> Test) {
+pub fn on_a_host<Test: Future<Output = ()> + Send + 'static>(test: impl FnOnce(Host) -> Test) {
     let runtime = Runtime::new(Threads { light: 2, heavy: 1 }).expect("threads");
     let host = runtime.host_without_disk();
     let test = host.spawn(test(host.clone()));

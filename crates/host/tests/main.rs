@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod arrivals;
 mod far;
 mod link_set;
 mod lookups;

@@ -312,7 +312,21 @@ pub struct Port {
     pub process: Arc<Process>,
 }
 
+impl Port {
+    /// By the process's clock, which its work puts ahead of the world's.
+    pub fn elapsed(&self) -> Duration {
+        let elapsed = self.wires.executor.elapsed();
+        elapsed + self.process.lead(elapsed)
+    }
+}
+
 impl Network for Port {
+    fn time_arrivals(&self, from_now: Range<Duration>) {
+        let now = self.elapsed();
+        let shift = now + from_now.start..now + from_now.end;
+        self.process.timed_spans.lock().push(shift);
+    }
+
     fn listen<'a>(
         &'a self,
         address: &'a str,

@@ -99,13 +99,28 @@ struct Inward {
     pipe: Arc<Pipe>,
     back: Route,
     timer: Option<Timer>,
-    /// Of the frame that was read last.
+    /// When the frame that was read last is known to have come.
     last_arrival: Option<Duration>,
+}
+
+impl Inward {
+    /// As on a real host, that is when the link's latest frame came, unless the arrivals were timed.
+    fn known_arrival(&self, arrival: Duration, flow: &Flow) -> Duration {
+        let now = self.port.wires.executor.elapsed();
+        let behind = flow.frames.range(..=(now, u64::MAX)).next_back();
+        let Some((&(latest, _), _)) = behind else {
+            return arrival;
+        };
+        let spans = self.port.process.timed_spans.lock();
+        let spans = spans.iter().filter(|span| arrival <= span.end);
+        let looks = spans.map(|span| span.start.max(arrival));
+        looks.fold(latest, Duration::min)
+    }
 }
 
 impl Reader for Inward {
     fn least_age(&self) -> Duration {
-        let now = self.port.wires.executor.elapsed();
+        let now = self.port.elapsed();
         now.saturating_sub(self.last_arrival.unwrap_or(now))
     }
 
@@ -146,7 +161,7 @@ impl Reader for Inward {
             _ => return Poll::Ready(Err(ErrorKind::ConnectionReset.into())),
         };
         flow.bytes -= frame.len();
-        self.last_arrival = arrival;
+        self.last_arrival = Some(self.known_arrival(due, &flow));
         self.pipe.writer.wake();
         if frame.len() > frame_bytes_max {
             tracing::warn!(

@@ -129,6 +129,10 @@ impl<T: Tap> Network for TappedNetwork<T> {
         }))
     }
 
+    fn time_arrivals(&self, from_now: std::ops::Range<std::time::Duration>) {
+        self.network.time_arrivals(from_now);
+    }
+
     fn links(&self) -> Vec<LinkReport> {
         self.network.links()
     }
@@ -209,6 +213,10 @@ where
 
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
         self.reader.recognise(peer, kind);
+    }
+
+    fn look_afresh(&mut self) {
+        self.reader.look_afresh();
     }
 
     fn watch_with(&mut self, poller: Option<&Poller>) {

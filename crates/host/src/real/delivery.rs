@@ -10,6 +10,8 @@ use std::{net::TcpStream, time::Duration};
 
 /// How often a connection that has something to deliver is looked at.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The kernel counts a [`silence`] in ticks of up to 10 ms, and a tick can be late.
+pub const SILENCE_ERROR_MAX: Duration = Duration::from_millis(20);
 
 /// What has become of all that was written to a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -67,10 +69,23 @@ pub fn silence(_: &TcpStream) -> Duration {
 
 #[cfg(target_os = "linux")]
 pub fn silence(stream: &TcpStream) -> Duration {
-    // The kernel counts in ticks of up to 10 ms, and a tick can be late.
-    const ERROR_MAX: Duration = Duration::from_millis(20);
     let millis = linux::TcpInfo::of(stream).map_or(0, |info| info.since_data_came_ms);
-    Duration::from_millis(millis.into()).saturating_sub(ERROR_MAX)
+    Duration::from_millis(millis.into()).saturating_sub(SILENCE_ERROR_MAX)
+}
+
+/// Lets so many bytes come while nobody reads. Other systems keep their usual buffers.
+#[cfg(not(target_os = "linux"))]
+pub fn make_room(_: &TcpStream, _bytes: usize) -> std::io::Result<()> {
+    Ok(())
+}
+
+/// `SO_RCVBUF` is capped at about 200 KB, and would stop the buffer from growing. But Linux also enlarges
+/// it for a reader that wants to be woken only after so many bytes.
+#[cfg(target_os = "linux")]
+pub fn make_room(stream: &TcpStream, bytes: usize) -> std::io::Result<()> {
+    use nix::sys::socket::setsockopt;
+    setsockopt(stream, linux::WakeAfter, &bytes)?;
+    Ok(setsockopt(stream, linux::WakeAfter, &1)?)
 }
 
 /// A connection's counts since it began. They wrap around.
@@ -99,7 +114,7 @@ impl Segments {
 
 #[cfg(target_os = "linux")]
 mod linux {
-    use nix::{getsockopt_impl, libc, sockopt_impl, sys::socket::getsockopt};
+    use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl, sys::socket::getsockopt};
     use std::{net::TcpStream, sync::LazyLock, time::Duration};
 
     /// The start of the kernel's `struct tcp_info`, as it has been since Linux 4.6.
@@ -121,6 +136,14 @@ mod linux {
     }
 
     sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfo);
+
+    sockopt_impl!(
+        WakeAfter,
+        SetOnly,
+        libc::SOL_SOCKET,
+        libc::SO_RCVLOWAT,
+        usize
+    );
 
     /// A longer start of the same, as it has been since Linux 4.19.
     #[repr(C)]

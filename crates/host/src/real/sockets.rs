@@ -16,6 +16,7 @@ use super::{
     delivery::{self, Delivery},
     keep_alive,
     poller::{Poller, Watch},
+    timekeeper::{Arrivals, Mark, Timekeeper},
     websocket::Framing,
 };
 use bulkhead_primitives::PublicKey;
@@ -39,6 +40,9 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
 
 /// However many descriptors there are. Each unfinished handshake also takes memory.
 pub const STRANGERS_MAX: usize = 4096;
+/// A sheet that finds the buffer full waits in the bidder's machine, where it may miss the close. The usual
+/// buffer holds about 100 KB. This takes memory only while so much is unread.
+const BIDDERS_UNREAD_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
@@ -59,6 +63,7 @@ pub struct Sockets {
     table: Mutex<Table>,
     /// The sockets whose writes may not all have arrived. `None` while no task looks after any.
     undelivered: Mutex<Option<Vec<Weak<Socket>>>>,
+    pub timekeeper: Timekeeper,
 }
 
 #[derive(Default)]
@@ -182,6 +187,7 @@ impl Sockets {
             sockets_max,
             table: Mutex::default(),
             undelivered: Mutex::default(),
+            timekeeper: Timekeeper::default(),
         })
     }
 
@@ -202,6 +208,8 @@ impl Sockets {
             stream: RwLock::new(stream),
             framing: OnceLock::new(),
             has_quic_beside: AtomicBool::new(false),
+            arrivals: OnceLock::new(),
+            must_look: AtomicBool::new(false),
             reader: AtomicWaker::new(),
             writer: AtomicWaker::new(),
         });
@@ -260,6 +268,10 @@ pub struct Socket {
     framing: OnceLock<Box<Mutex<Framing>>>,
     /// Whether its link has a QUIC connection too. Each read and write asks, and has this at hand.
     has_quic_beside: AtomicBool,
+    /// Only for a bidder's.
+    arrivals: OnceLock<Mutex<Arrivals>>,
+    /// See [`Self::look_afresh`].
+    must_look: AtomicBool,
     reader: AtomicWaker,
     writer: AtomicWaker,
 }
@@ -352,6 +364,45 @@ impl Socket {
             tracing::debug!("closing a bidder's connection, since there is no room for more");
             surplus.close();
         }
+        self.time_arrivals();
+    }
+
+    fn time_arrivals(&self) {
+        let Some(stream) = &*self.stream.read() else {
+            return;
+        };
+        let arrivals = Mutex::new(Arrivals::new(Instant::now()));
+        if self.arrivals.set(arrivals).is_ok() {
+            delivery::make_room(stream.fd.get_ref(), BIDDERS_UNREAD_BYTES).ok();
+            (self.sockets.timekeeper).add(self.serial, stream.fd.as_raw_fd(), self.this.clone());
+        }
+    }
+
+    /// Notes how much has come so far. The timekeeper knows of all that came before `looked_at`.
+    pub fn mark_arrivals(&self, looked_at: Instant) {
+        let (Some(arrivals), Some(stream)) = (self.arrivals.get(), &*self.stream.read()) else {
+            return;
+        };
+        // In this order a read or a pause between the steps can only make bytes later than they were.
+        let read_bytes = arrivals.lock().read().bytes;
+        let Ok(unread_bytes) = rustix::io::ioctl_fionread(stream.fd.get_ref()) else {
+            return;
+        };
+        let silence = if looked_at.elapsed() > delivery::SILENCE_ERROR_MAX {
+            delivery::silence(stream.fd.get_ref())
+        } else {
+            Duration::ZERO
+        };
+        let now = Instant::now();
+        arrivals.lock().add(Mark {
+            bytes: read_bytes + unread_bytes,
+            time: now.checked_sub(silence).unwrap_or(now),
+        });
+    }
+
+    /// See [`Reader::look_afresh`](crate::backend::Reader::look_afresh).
+    pub fn look_afresh(&self) {
+        self.must_look.store(true, SeqCst);
     }
 
     /// Whether the connection is over, with nothing left to read.
@@ -412,13 +463,39 @@ impl Socket {
         let room = buffer.initialize_unfilled();
         let read = self.poll(&self.reader, context, |it, context| {
             let Some(framing) = self.framing.get() else {
-                return it.poll_read(context, room);
+                return self.poll_piece(it, context, room);
             };
-            let read = |room: &mut [u8]| it.poll_read(context, room);
+            let read = |room: &mut [u8]| self.poll_piece(it, context, room);
             let write = |bytes: &[u8]| it.write_if_room(bytes);
             framing.lock().poll_read(Instant::now(), room, read, write)
         });
         read.map_ok(|bytes| buffer.advance(bytes))
+    }
+
+    /// Reads no further than the next mark, so that all of the piece has one time.
+    fn poll_piece(
+        &self,
+        stream: &Stream,
+        context: &mut Context,
+        room: &mut [u8],
+    ) -> Poll<io::Result<usize>> {
+        let arrivals = self.arrivals.get();
+        let bytes_max = arrivals.map_or(usize::MAX, |it| it.lock().until_next_mark());
+        let room_bytes = room.len().min(bytes_max);
+        let room = &mut room[..room_bytes];
+        let looked = (self.must_look.load(SeqCst)).then(|| stream.fd.get_ref().read(room));
+        let bytes = match looked {
+            Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.must_look.store(false, SeqCst);
+                ready!(stream.poll_read(context, room))?
+            }
+            Some(outcome) => outcome?,
+            None => ready!(stream.poll_read(context, room))?,
+        };
+        if let Some(arrivals) = arrivals {
+            arrivals.lock().note_read(bytes, Instant::now());
+        }
+        Poll::Ready(Ok(bytes))
     }
 
     pub fn poll_write(&self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<usize>> {
@@ -487,12 +564,11 @@ impl Socket {
         true
     }
 
-    /// No data has come for at least so long.
-    pub fn silence(&self) -> Duration {
-        let stream = self.stream.read();
-        stream
-            .as_ref()
-            .map_or(Duration::ZERO, |it| delivery::silence(it.fd.get_ref()))
+    /// All that has been read came at least so long ago.
+    pub fn least_age(&self) -> Duration {
+        let silence = (self.stream.read().as_ref()).map(|it| delivery::silence(it.fd.get_ref()));
+        let timed = (self.arrivals.get()).map(|it| it.lock().read().time.elapsed());
+        silence.max(timed).unwrap_or_default()
     }
 
     /// `None` once it is closed, and where the kernel does not say.
@@ -533,6 +609,9 @@ impl Drop for Socket {
             .table
             .lock()
             .remove(self.owner.get_mut(), self.serial);
+        if self.arrivals.get().is_some() {
+            self.sockets.timekeeper.remove(self.serial);
+        }
     }
 }
 

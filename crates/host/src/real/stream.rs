@@ -73,6 +73,7 @@ impl Established {
             quic_stream,
             quic_frames: Frames::default(),
             has_moved: false,
+            came_over_quic: false,
             invitation: None,
             traffic: Traffic::default(),
             upgrade: upgrade.clone(),
@@ -116,6 +117,8 @@ struct Inward {
     quic_stream: mpsc::Receiver<Bytes>,
     quic_frames: Frames,
     has_moved: bool,
+    /// The frame that was read last.
+    came_over_quic: bool,
     invitation: Option<(Weak<quic::Listener>, quic::Ticket)>,
     traffic: Traffic,
     upgrade: Arc<Upgrade>,
@@ -185,11 +188,14 @@ impl Reader for Inward {
     }
 
     fn least_age(&self) -> Duration {
-        // The frame may not have come over TCP.
-        if self.socket.has_quic_beside() {
+        if self.came_over_quic {
             return Duration::ZERO;
         }
-        self.socket.silence()
+        self.socket.least_age()
+    }
+
+    fn look_afresh(&mut self) {
+        self.socket.look_afresh();
     }
 
     fn tcp(&self) -> Option<Box<dyn Tcp>> {
@@ -226,6 +232,7 @@ impl Reader for Inward {
     ) -> Poll<io::Result<Bytes>> {
         loop {
             if let Some(frame) = self.frames.next(frame_bytes_max)? {
+                self.came_over_quic = false;
                 return Poll::Ready(Ok(frame));
             }
             if self.frames.take_move_mark() {
@@ -235,6 +242,7 @@ impl Reader for Inward {
                 && let Poll::Ready(frame) = self.poll_quic(context, frame_bytes_max)?
             {
                 self.frames.end_detour();
+                self.came_over_quic = true;
                 return Poll::Ready(Ok(frame));
             }
             if self.has_moved {

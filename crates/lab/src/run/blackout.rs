@@ -231,6 +231,10 @@ impl Reader for Inward {
         self.reader.partial_bytes()
     }
 
+    fn look_afresh(&mut self) {
+        self.reader.look_afresh();
+    }
+
     fn watch_with(&mut self, poller: Option<&Poller>) {
         self.reader.watch_with(poller);
     }

@@ -41,6 +41,8 @@ pub struct Account {
     common_room: Arc<Semaphore>,
     /// Room for one request, however full the common room is.
     own_room: Arc<Semaphore>,
+    /// The same for the sheets of open windows alone. The other room may be held by questions that take long.
+    bidding_room: Arc<Semaphore>,
 }
 
 /// Some of a sender's room in a queue, given back when it is dropped.
@@ -84,6 +86,7 @@ impl Account {
             unchecked: Semaphore::new(UNCHECKED_BYTES as usize),
             common_room,
             own_room: Arc::new(Semaphore::new(1)),
+            bidding_room: Arc::new(Semaphore::new(1)),
         }
     }
 
@@ -135,6 +138,15 @@ impl Account {
             Err(_) => self.own_room.clone().acquire_owned().await.ok()?,
         };
         Some(self.room_of(own, common))
+    }
+
+    /// For sheets of an open window. It waits for nothing but the party's earlier ones.
+    pub async fn bidding_room(self: &Arc<Self>, bytes: u64) -> Option<Room> {
+        tokio::select! {
+            biased;
+            room = self.room(bytes) => room,
+            permit = self.bidding_room.clone().acquire_owned() => permit.ok().map(Room::from),
+        }
     }
 
     pub fn try_room(self: &Arc<Self>, bytes: u64) -> Option<Room> {

@@ -13,12 +13,16 @@
 //! There is no beat while a driver asks for none, as in the last second, or while only one party sends
 //! sheets, who may be waiting for each receipt. The door then wakes at the first packet.
 //!
-//! A sheet is in time if the door has read it before the close. So near a close all that can wait gives way while
-//! the door [is behind](Door::is_behind). After the close it [sweeps](Door::sweep) its links once more, for what
-//! the kernel shows to have come in time.
+//! A sheet is in time if it has reached the machine before the close, whenever it is read. The host
+//! [times the arrivals](bulkhead_host::Host::time_arrivals) around a close, and after it the door
+//! [sweeps](Door::sweep) all links for what has come in time.
 
-use super::{Account, Gateway, Room, bidder};
-use bulkhead_host::{LinkSet, Member, Receiver, Sender};
+use super::{
+    Account, Gateway, Room, bidder,
+    requests::{Requests, Returned, arrival},
+    sweep::Sweeps,
+};
+use bulkhead_host::{LinkSet, Member, Sender};
 use bulkhead_primitives::{DeploymentId, Instant, Party, Shard};
 use bulkhead_protocol::sheet::Sheet;
 use bytes::Bytes;
@@ -59,14 +63,13 @@ pub struct Door {
     tray: Mutex<Tray>,
     /// Has the loop think again about when to read.
     bell: Notify,
-    /// Has it read at once, even if it has just done so.
-    sweep_bell: Notify,
+    pub(super) sweeps: Arc<Sweeps>,
 }
 
 /// What waits for the next batch.
 #[derive(Default)]
 struct Tray {
-    links: Vec<(Receiver, Loan)>,
+    links: Vec<(Requests, Loan)>,
     submissions: BTreeMap<Shard, Vec<Submission>>,
     sheets: usize,
     weight_bytes: u64,
@@ -82,14 +85,12 @@ struct Tray {
     /// When a link last brought anything at all.
     last_heard: Instant,
     behind_until: Instant,
-    /// Who waits for the next pass over the links to end.
-    sweeps: Vec<oneshot::Sender<()>>,
 }
 
 struct Loan {
     account: Arc<Account>,
     sender: Sender,
-    back: oneshot::Sender<(Receiver, Option<Bytes>)>,
+    back: oneshot::Sender<Returned>,
 }
 
 /// A driver's wish for a beat, which lasts until it is dropped.
@@ -142,15 +143,16 @@ impl Door {
         now < self.tray.lock().behind_until
     }
 
-    /// Ends once the drivers have all that had been let in, and what was waiting in the door's sockets.
+    /// Ends once the drivers have all sheets that had reached this machine by now.
     ///
     /// It begins with the call. A pass that came between a close and its sweep would take what it finds for late.
-    pub fn sweep(&self) -> impl Future<Output = ()> + use<> {
-        let (done, swept) = oneshot::channel();
-        self.tray.lock().sweeps.push(done);
-        self.bell.notify_one();
-        self.sweep_bell.notify_one();
-        swept.map(drop)
+    pub fn sweep(&self, now: Instant) -> impl Future<Output = ()> + use<> {
+        self.sweeps.begin(now).map(drop)
+    }
+
+    /// Whether a sweep is kept waiting until the next pass.
+    fn is_pass_awaited(&self) -> bool {
+        self.sweeps.want_pass() || self.tray.lock().has_awaited_link()
     }
 
     fn note_pass(&self, began: Instant, now: Instant) {
@@ -159,14 +161,13 @@ impl Door {
         }
     }
 
-    /// Has the door serve a link for as long as it can. Gives the receiver back, with the frame that the
-    /// door has read and not served, if any.
+    /// Has the door serve a link for as long as it can.
     pub(super) async fn lend(
         &self,
-        receiver: Receiver,
+        requests: Requests,
         sender: &Sender,
         account: &Arc<Account>,
-    ) -> Option<(Receiver, Option<Bytes>)> {
+    ) -> Option<Returned> {
         let (back, returned) = oneshot::channel();
         let loan = Loan {
             account: account.clone(),
@@ -175,10 +176,12 @@ impl Door {
         };
         {
             let mut tray = self.tray.lock();
-            tray.links.push((receiver, loan));
-            if tray.is_watched {
+            if requests.progress.is_awaited() {
+                self.sweeps.bell.notify_one();
+            } else if tray.is_watched {
                 self.bell.notify_one();
             }
+            tray.links.push((requests, loan));
         }
         let mut closing = CloseOnDrop(Some(sender));
         let returned = returned.await.ok();
@@ -190,9 +193,12 @@ impl Door {
 impl Tray {
     fn is_full(&self) -> bool {
         self.is_wanted_empty
-            || !self.sweeps.is_empty()
             || self.sheets >= TRAY_SHEETS_MAX
             || self.weight_bytes >= TRAY_BYTES_MAX
+    }
+
+    fn has_awaited_link(&self) -> bool {
+        self.links.iter().any(|(it, _)| it.progress.is_awaited())
     }
 
     fn is_empty(&self) -> bool {
@@ -230,30 +236,37 @@ impl Drop for CloseOnDrop<'_> {
 
 pub(super) async fn run(gateway: Arc<Gateway>) {
     let worker = &gateway.worker;
+    let door = &worker.door;
     let mut links = LinkSet::default();
     let mut slice_bytes = 0;
     loop {
         until_batch_is_due(&gateway, &mut links).await;
         let began = worker.host.now();
-        let (lent, sweeps) = {
-            let mut tray = worker.door.tray.lock();
+        let is_sweep = door.sweeps.begin_pass();
+        let lent = {
+            let mut tray = door.tray.lock();
             tray.is_watched = false;
-            (mem::take(&mut tray.links), mem::take(&mut tray.sweeps))
+            mem::take(&mut tray.links)
         };
-        for (receiver, loan) in lent {
-            links.insert(receiver, loan);
+        // A sweep ends only after a pass, which reads these too. So their progress can go.
+        for (requests, loan) in lent {
+            links.insert(requests.receiver, loan);
         }
-        let quick = bidder::QuickService::new(&gateway, !sweeps.is_empty());
+        let quick = bidder::QuickService::new(&gateway, is_sweep);
         read_links(&gateway, &mut links, quick, &mut slice_bytes).await;
+        let swept = door.sweeps.end_pass();
         let has_sheets = hand_over(&gateway);
-        for done in sweeps {
-            done.send(()).ok();
+        for sweep in swept {
+            sweep.finish();
         }
-        if has_sheets && worker.door.tray.lock().interval(began).is_none() {
-            tokio::select! {
-                biased;
-                () = worker.host.sleep_until(began + GATHERING) => {}
-                () = worker.door.sweep_bell.notified() => {}
+        if has_sheets && door.tray.lock().interval(began).is_none() {
+            let mut gathering = worker.host.sleep_until(began + GATHERING);
+            while !door.is_pass_awaited() {
+                tokio::select! {
+                    biased;
+                    () = &mut gathering => break,
+                    () = door.sweeps.bell.notified() => {}
+                }
             }
         }
     }
@@ -264,10 +277,10 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
     let door = &gateway.worker.door;
     // It only comes nearer, so a clock that is set back delays no batch.
     let mut beat = Instant::NEVER;
-    if door.tray.lock().is_full() {
+    if door.is_pass_awaited() || door.tray.lock().is_full() {
         host.yield_now().await;
     }
-    loop {
+    while !door.is_pass_awaited() {
         let now = host.now();
         let is_watched = {
             let mut tray = door.tray.lock();
@@ -285,6 +298,7 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
             () = host.sleep_until(beat) => return,
             () = links.until_ready(), if is_watched => return,
             () = door.bell.notified() => {}
+            () = door.sweeps.bell.notified() => {}
         }
     }
 }
@@ -310,7 +324,13 @@ async fn read_links(
         if let Poll::Ready(unserved) = read_link(link, &mut quick, &mut link_bytes)
             && let Some((receiver, loan)) = links.remove(slot)
         {
-            loan.back.send((receiver, unserved)).ok();
+            let served_until = match unserved {
+                Some(_) => arrival(&gateway.worker, receiver.least_age()),
+                None => began,
+            };
+            let progress = door.sweeps.follow(served_until);
+            let requests = Requests { receiver, progress };
+            loan.back.send((requests, unserved)).ok();
         }
         *slice_bytes += FRAME_BYTES + link_bytes;
         if *slice_bytes >= SLICE_BYTES {

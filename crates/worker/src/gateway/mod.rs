@@ -18,8 +18,10 @@ mod log;
 mod networks;
 mod registry;
 mod relay;
+mod requests;
 mod selections;
 mod subscription;
+mod sweep;
 mod watches;
 
 pub use account::{Account, Room};

@@ -18,7 +18,7 @@ use std::{collections::BTreeSet, time::Duration};
 const CROWD: u32 = 20;
 const CALM_MS: i64 = -36_000;
 
-fn long_round() -> Trial {
+pub fn long_round() -> Trial {
     Trial {
         rounds: 1,
         period: Duration::from_secs(40),
@@ -27,7 +27,7 @@ fn long_round() -> Trial {
 }
 
 /// For each of so many new carriers, its links to the first so many operators.
-async fn crowd(site: &Site, carriers: u32, operators: usize) -> Vec<Vec<Caller<'_>>> {
+pub async fn crowd(site: &Site, carriers: u32, operators: usize) -> Vec<Vec<Caller<'_>>> {
     site.at(0, -39_000).await;
     let parties: Vec<_> = (100..100 + carriers)
         .map(|number| Party { number, role: 0 })

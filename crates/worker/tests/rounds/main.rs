@@ -16,4 +16,5 @@ mod panics;
 mod readiness;
 mod recovery;
 mod rescue;
+mod sweep;
 mod trial;

@@ -29,7 +29,7 @@ use bulkhead_intake::{
     Arrival, Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, IntakeMessage, Lane,
     Start,
 };
-use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Signed, codec};
+use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Signed, Time, codec};
 use bulkhead_protocol::{
     admin::Word,
     appeal::{Answer, Appeal},
@@ -38,6 +38,7 @@ use bulkhead_protocol::{
     feed::Report,
     ledger::Entry,
     sheet::{Refusal, Sheet, SheetId},
+    timing,
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -60,8 +61,8 @@ const BATCH_SHEETS_MIN: usize = 128;
 const VERIFY_SHEETS_MIN: usize = 8;
 /// For so long before the close, no signature is verified while sheets wait to be read or taken.
 const LAST_DASH: Duration = Duration::from_secs(3);
-/// For so long before it, a starved worker takes no sheet while others wait to be read.
-const LAST_READING: Duration = Duration::from_millis(1500);
+/// For so long before and after it, the host times the arrivals.
+const TIMED_SPAN: Duration = Duration::from_secs(1);
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
@@ -225,6 +226,7 @@ struct IntakeDriver {
     are_answers_waiting: bool,
     batch_size: BatchSize,
     verify_size: BatchSize,
+    timed_close: Time,
     drain: Drain,
     crowded_until: Instant,
     stopwatch: Stopwatch,
@@ -253,6 +255,7 @@ pub async fn run(
     let mut beat = worker.door.wish(pace.interval());
     let mut tick = Tick::next(&worker.host, pace);
     loop {
+        driver.time_arrivals();
         driver.drain();
         journal_state = match journal_state {
             JournalState::Idle(journal) if driver.finished && driver.backlog.is_empty() => {
@@ -281,7 +284,7 @@ pub async fn run(
         // A sheet that has been read can wait. A bidder that appeals has yet to send one.
         driver.are_answers_waiting = has_backlog(Lane::Appeals);
         let is_behind = driver.are_answers_waiting || has_backlog(Lane::Sheets);
-        if !is_behind && !driver.is_batch_queued && driver.has_time_to_take() {
+        if !is_behind && !driver.is_batch_queued && !driver.backlog.is_empty() {
             driver.is_batch_queued = true;
             events.push(IntakeEvent::Batch);
         }
@@ -366,6 +369,7 @@ impl IntakeDriver {
             are_answers_waiting: false,
             batch_size: BatchSize::at_least(BATCH_SHEETS_MIN),
             verify_size: BatchSize::at_least(VERIFY_SHEETS_MIN),
+            timed_close: Time::NEVER,
             drain: Drain::Idle,
             crowded_until: Instant::LONG_AGO,
             stopwatch: Stopwatch::default(),
@@ -416,6 +420,18 @@ impl IntakeDriver {
         pace.interval().max(fitting.unwrap_or_default())
     }
 
+    /// It is asked for early, since we may be far behind by the close.
+    fn time_arrivals(&mut self) {
+        let window = self.live.window;
+        let close = self.view.deployment(window.deployment).close_of(window);
+        let left = self.time_left();
+        if close != self.timed_close && left <= timing::NEAR_CLOSE {
+            self.timed_close = close;
+            let span = left.saturating_sub(TIMED_SPAN)..left + TIMED_SPAN;
+            self.live.server.worker.host.time_arrivals(span);
+        }
+    }
+
     fn drain(&mut self) {
         let worker = &self.live.server.worker;
         if matches!(self.drain, Drain::Until(..)) {
@@ -432,31 +448,16 @@ impl IntakeDriver {
             self.drain = Drain::Idle;
         }
         if matches!(self.drain, Drain::Idle) && self.intake.awaits_offers() {
-            let marker = IntakeEvent::HandedOver(worker.host.now());
+            let now = worker.host.now();
+            let marker = IntakeEvent::HandedOver(now);
             let live = self.live.clone();
-            let swept = worker.door.sweep();
+            let swept = worker.door.sweep(now);
             let _sweeping = worker.host.spawn(async move {
                 swept.await;
                 live.mailbox.intake_driver.send(marker).ok();
             });
             self.drain = Drain::Begun { _sweeping };
         }
-    }
-
-    /// A sheet is in time only once it has been read. So if cores are short, the door has them all at the end.
-    fn has_time_to_take(&self) -> bool {
-        if self.backlog.is_empty() {
-            return false;
-        }
-        let worker = &self.live.server.worker;
-        let now = worker.host.now();
-        let is_starved = self.lag_meter.as_ref().is_some_and(|it| it.is_starved(now));
-        let is_reading_last = match self.drain {
-            Drain::Idle => (Duration::from_micros(1)..LAST_READING).contains(&self.time_left()),
-            Drain::Begun { .. } => true,
-            Drain::Until(..) => false,
-        };
-        !(is_starved && is_reading_last && worker.door.is_behind(now))
     }
 
     fn time_left(&self) -> Duration {

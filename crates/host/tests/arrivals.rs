@@ -1,0 +1,74 @@
+//! When frames reached the machine, as a reader that is far behind its real sockets learns it.
+
+use crate::link_set::{LIMITS, on_a_host};
+use bulkhead_host::{Host, Link, Receiver};
+use bulkhead_primitives::SecretKey;
+use bytes::Bytes;
+use std::{task::Poll, time::Duration};
+
+/// Long enough for any thread to have had a turn.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// A bidder's end, and the worker's.
+async fn bidders_link(host: &Host) -> (Link, Receiver) {
+    let key = SecretKey::from_seed(&[0; 32]);
+    let mut listener = host.listen("127.0.0.1:0", &key).await.expect("a port");
+    let address = listener.address();
+    let call = host.connect(&address, &key, key.public(), LIMITS);
+    let (near, far) = tokio::join!(call, listener.accept());
+    far.recognise();
+    (near.expect("a link"), far.admit(LIMITS).receiver)
+}
+
+/// One frame comes before a close and one after it, and only then is either read.
+async fn assert_close_parts_frames(host: &Host) {
+    let (bidder, mut receiver) = bidders_link(host).await;
+    bidder.sender.send_now([Bytes::from("timely")]);
+    host.sleep(PAUSE).await;
+    let close = host.now();
+    bidder.sender.send_now([Bytes::from("late")]);
+    host.sleep(PAUSE).await;
+    let mut read = || {
+        let frame = receiver.try_recv();
+        let age = receiver.least_age();
+        (frame, host.now() - age < close)
+    };
+    let timely = (Poll::Ready(Some("timely".into())), true);
+    assert!(read() == timely, "a later frame has made a timely one late");
+    assert_eq!(read(), (Poll::Ready(Some("late".into())), false));
+    assert_eq!(read().0, Poll::Pending);
+}
+
+#[test]
+fn a_frame_keeps_its_time_when_a_later_one_comes_before_it_is_read() {
+    on_a_host(async |host| {
+        host.time_arrivals(Duration::ZERO..Duration::from_secs(100));
+        assert_close_parts_frames(&host).await;
+    });
+}
+
+/// The timekeeper then does not run either.
+#[test]
+#[should_panic(expected = "a later frame has made a timely one late")]
+fn it_does_so_in_a_process_that_stands_still() {
+    on_a_host(async |host| assert_close_parts_frames(&host).await);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn half_a_megabyte_reaches_the_machine_while_nobody_reads() {
+    const FRAMES: usize = 2_000;
+    on_a_host(async |host| {
+        let (bidder, mut receiver) = bidders_link(&host).await;
+        for _ in 0..FRAMES {
+            assert!(bidder.sender.send(vec![7; 256].into()));
+        }
+        host.sleep(2 * PAUSE).await;
+        let first_read = host.now();
+        for _ in 0..FRAMES {
+            receiver.recv().await.expect("a frame");
+        }
+        let age = receiver.least_age();
+        assert!(host.now() - age < first_read, "the socket had no room");
+    });
+}

@@ -1,0 +1,115 @@
+//! Reading one bidder's requests, by its link's task or by the door.
+
+use super::{Account, sweep::Progress};
+use crate::worker::Worker;
+use bulkhead_host::{Receiver, Sender};
+use bulkhead_primitives::Instant;
+use bytes::Bytes;
+use futures::FutureExt;
+use std::{sync::Arc, task::Poll, time::Duration};
+
+/// A bidder that has been silent for longer is not waiting to ask its next question.
+const CONVERSATION_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// A sweep waits for so many of one link's frames at most, or a flood could put off the seals.
+const SWEPT_FRAMES_MAX: usize = 4096;
+
+/// The incoming half of a link, while its task has it.
+pub struct Requests {
+    pub receiver: Receiver,
+    pub progress: Progress,
+}
+
+/// What the door gives back: the link, with the frame that it has read and not served.
+pub type Returned = (Requests, Option<Bytes>);
+
+/// The clock is read after the age, so a process that stands still between the two makes a sheet no earlier.
+pub fn arrival(worker: &Worker, least_age: Duration) -> Instant {
+    worker.host.now() - least_age
+}
+
+/// What a link's task keeps from one request to the next.
+pub struct Reading<'a> {
+    worker: &'a Worker,
+    sender: &'a Sender,
+    account: &'a Arc<Account>,
+    swept_frames: usize,
+}
+
+impl<'a> Reading<'a> {
+    pub fn new(worker: &'a Worker, sender: &'a Sender, account: &'a Arc<Account>) -> Self {
+        Self {
+            worker,
+            sender,
+            account,
+            swept_frames: 0,
+        }
+    }
+
+    /// The last request must have been served. If the next `can_wait`, the door looks out for it.
+    pub async fn next(
+        &mut self,
+        mut requests: Requests,
+        mut can_wait: bool,
+    ) -> Option<(Requests, Bytes)> {
+        let host = &self.worker.host;
+        let mut is_silent = false;
+        loop {
+            if let Poll::Ready(frame) = self.take_waiting(&mut requests) {
+                // A party's next request may always be there already, so it goes behind the other parties'
+                // tasks. To yield after every request would wake a second thread each time, for nothing.
+                host.yield_now().await;
+                return Some((requests, frame?));
+            }
+            if std::mem::take(&mut can_wait) && requests.receiver.can_wait() {
+                let lending = self.worker.door.lend(requests, self.sender, self.account);
+                match lending.await? {
+                    (back, Some(frame)) => return Some((back, frame)),
+                    (back, None) => requests = back,
+                }
+                continue;
+            }
+            tokio::select! {
+                biased;
+                frame = requests.receiver.recv() => return Some((requests, frame?)),
+                () = requests.progress.awaited() => {}
+                () = host.sleep(CONVERSATION_PAUSE_MAX), if !is_silent => {
+                    is_silent = true;
+                    can_wait = self.is_at_home();
+                }
+            }
+        }
+    }
+
+    /// A frame that has come already. For a sweep, this also notes how far the link has got.
+    fn take_waiting(&mut self, requests: &mut Requests) -> Poll<Option<Bytes>> {
+        let Requests { receiver, progress } = requests;
+        if !progress.is_awaited() {
+            self.swept_frames = 0;
+            let frame = receiver.recv().now_or_never();
+            return frame.map_or(Poll::Pending, Poll::Ready);
+        }
+        self.swept_frames += 1;
+        let before = self.worker.host.now();
+        let frame = receiver.try_recv();
+        if frame.is_ready() && self.swept_frames <= SWEPT_FRAMES_MAX {
+            progress.advance(arrival(self.worker, receiver.least_age()));
+        } else {
+            progress.advance(before);
+        }
+        frame
+    }
+
+    /// Elsewhere the door's beat does not follow the close of the party's window. An auditor that is no party has no home,
+    /// since the door serves what only parties may ask.
+    fn is_at_home(&self) -> bool {
+        let Account {
+            deployment: id,
+            party,
+            ..
+        } = **self.account;
+        let view = self.worker.view();
+        let deployment = view.deployment(id);
+        let home = deployment.intake_shard(party, deployment.first_open());
+        deployment.admission(party).is_some() && self.worker.server(id, home.index).is_some()
+    }
+}
