@@ -42,9 +42,8 @@ const EXEMPT: &[&str] = &[
     "mpc-net/src/retry_timer",
     "mpc-net/src/sent",
     "mpc-net/src/supply",
-    "worker/src/shard/clearing/attempts",
     "worker/src/shard/clearing/carry_transfer",
-    "worker/src/shard/clearing/failure",
+    "worker/src/shard/clearing/demand",
     "worker/src/shard/clearing/pool",
 ];
 
@@ -96,7 +95,7 @@ const ITEMS: &[(&str, &[&str])] = &[
     ),
     ("protocol/src/ledger/resharding", &["routing", "sharding"]),
     ("protocol/src/limits", &["QUOTAS_MAX"]),
-    ("worker/src/shard", &["listing", "shard", "sharding"]),
+    ("worker/src/shard/local", &["listing", "shard", "sharding"]),
     ("protocol/src/view", &["seeds_of"]),
 ];
 

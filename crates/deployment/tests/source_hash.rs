@@ -116,7 +116,11 @@ fn an_edit_to_how_the_clearing_reads_the_ledger_changes_the_hash() {
             "RESTING_VERSION: u64 = 0",
             "RESTING_VERSION: u64 = 1",
         ),
-        ("shard/mod.rs", "auctions_of(self.index)", "auctions_of(0)"),
+        (
+            "shard/local.rs",
+            "auctions_of(self.index)",
+            "auctions_of(0)",
+        ),
     ] {
         assert_ne!(hash_with(file, old, new), stock, "{new}");
     }

@@ -4,7 +4,7 @@
 //! round's postings and the calendar wait until all are gone. The results may need that very work,
 //! as when a counterpart lacks a record, so every wait is short, and shorter where few bidders gain by it.
 
-use crate::worker::Worker;
+use bulkhead_host::Host;
 use bulkhead_primitives::Window;
 use bulkhead_protocol::timing;
 use parking_lot::Mutex;
@@ -63,6 +63,16 @@ impl Precedence {
         windows.get(&window).map_or(0, Weak::strong_count)
     }
 
+    /// Waits until the window's bidders have been answered, or for as long as that is worth in rounds of this period.
+    pub async fn give_way(&self, host: &Host, window: Window, period: Duration) {
+        let bidders = self.claims_on(window) as u32;
+        let longest = timing::DELIVERY_TIME_MAX.min(period / PERIOD_PARTS);
+        let longest = longest.min(WAIT_A_BIDDER * bidders);
+        if !longest.is_zero() {
+            host.timeout(longest, self.until_served(window)).await;
+        }
+    }
+
     async fn until_served(&self, window: Window) {
         loop {
             let served = self.served.notified();
@@ -70,21 +80,6 @@ impl Precedence {
                 return;
             }
             served.await;
-        }
-    }
-}
-
-impl Worker {
-    /// Waits until this worker's bidders have been sent the results of a window that has closed, or
-    /// for as long as that is worth.
-    pub async fn after_delivery(&self, window: Window) {
-        let bidders = self.precedence.claims_on(window) as u32;
-        let period = self.view().deployment(window.deployment).schedule().period;
-        let longest = timing::DELIVERY_TIME_MAX.min(period / PERIOD_PARTS);
-        let longest = longest.min(WAIT_A_BIDDER * bidders);
-        if !longest.is_zero() {
-            let served = self.precedence.until_served(window);
-            self.host.timeout(longest, served).await;
         }
     }
 }

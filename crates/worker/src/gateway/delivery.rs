@@ -8,13 +8,13 @@
 //! Any of this may be lost. The bidder then asks again, and so does its gateway.
 
 use super::{
-    Account, Gateway,
+    Gateway,
     subscription::HeldCalendars,
     watches::{Replies, Watches, Wish},
 };
 use crate::{
+    account::Account,
     precedence::Claim,
-    view::FeedState,
     wire::{Relayed, ShardReport, SiblingMessage, Watch},
 };
 use bulkhead_host::Sender;
@@ -23,6 +23,7 @@ use bulkhead_protocol::{
     bidder::{EXACT_WATCH_MAX, Interest, Packing, Reply},
     results::SignedHead,
     timing,
+    view::FeedState,
 };
 use bulkhead_records::askers;
 use parking_lot::Mutex;
@@ -215,11 +216,10 @@ impl Gateway {
     fn subscribe_to(self: &Arc<Self>, shard: Shard, watches: Vec<Watch>) {
         let deployment = shard.window.deployment;
         if let Some(server) = self.worker.server(deployment, shard.index) {
-            server.records.archive.subscribe(
-                shard.window,
-                &Subscriber::shared(self, None),
-                watches,
-            );
+            server
+                .local
+                .archive
+                .subscribe(shard.window, &Subscriber::shared(self, None), watches);
         } else {
             let message = SiblingMessage::Subscribe(shard, watches);
             self.tell_sibling(deployment, shard.index, &message);

@@ -3,8 +3,8 @@
 //! A worker that is lost cannot send its bidders on, so the other operators do. They know its successor's
 //! address from its control node, and its incarnation from the log.
 
-use super::{Account, Gateway};
-use crate::view::FeedState;
+use super::Gateway;
+use crate::account::Account;
 use bulkhead_host::RateLimiter;
 use bulkhead_primitives::{DeploymentId, OperatorId, codec};
 use bulkhead_protocol::{
@@ -12,6 +12,7 @@ use bulkhead_protocol::{
     incarnation::Scope,
     ledger::Deployment,
     timing,
+    view::FeedState,
 };
 use std::{collections::BTreeMap, sync::Arc};
 

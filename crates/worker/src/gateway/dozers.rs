@@ -4,7 +4,8 @@
 //! when it was due. It is woken by the first listing that has something for its party, and a round without auctions costs
 //! nothing here however many doze.
 
-use super::{Account, Gateway};
+use super::Gateway;
+use crate::account::Account;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, codec};
 use bulkhead_protocol::{

@@ -1,6 +1,6 @@
 //! Answering a bidder's questions about a round's auctions.
 
-use super::Account;
+use crate::account::Account;
 use bulkhead_primitives::{AuctionId, Party, Window};
 use bulkhead_protocol::{
     bidder::{Listed, Reply},

@@ -1,6 +1,6 @@
 //! Telling a party of its loads and its news: rule D6.
 
-use super::Account;
+use crate::account::Account;
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     ledger::Deployment,

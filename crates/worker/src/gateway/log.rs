@@ -4,8 +4,8 @@
 //! question at a time, whatever becomes of its asker, so nothing there grows with their number. The
 //! feed is not used, since the seals that fix a window would wait in it behind old blocks.
 
-use super::{Account, Gateway};
-use crate::worker::Worker;
+use super::Gateway;
+use crate::{account::Account, process::Process};
 use bulkhead_host::{Limits, LinkKind, Sender};
 use bulkhead_primitives::{DeploymentId, Party, codec};
 use bulkhead_protocol::{
@@ -95,10 +95,10 @@ pub(super) async fn pass_on(gateway: Arc<Gateway>) {
     }
 }
 
-async fn ask_control_node(worker: &Worker, question: Question) -> Option<Answer> {
-    let Worker {
+async fn ask_control_node(process: &Process, question: Question) -> Option<Answer> {
+    let Process {
         host, config, key, ..
-    } = worker;
+    } = process;
     let connecting = host.connect(&config.control, key, key.public(), LIMITS);
     let mut link = connecting.await.ok()?;
     link.sender.send(codec::encode(&question));

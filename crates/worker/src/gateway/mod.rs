@@ -5,11 +5,9 @@
 //! one pushes out its oldest. Keys that we do not know share one such number, so strangers can
 //! crowd out only each other.
 
-mod account;
 mod bidder;
 mod delivery;
 mod directions;
-mod door;
 mod dozers;
 mod invitations;
 mod listing;
@@ -22,12 +20,9 @@ mod selections;
 mod subscription;
 mod watches;
 
-pub use account::{Account, Room};
-pub use bulkhead_host::TokenBucket;
-pub use door::{Door, Submission};
-
 use crate::{
-    shard::Section,
+    account::Account,
+    shard::clearing::carry_transfer::Section,
     wire::{Greeting, SIBLING_LIMITS},
     worker::Worker,
 };
@@ -94,7 +89,7 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         registry_turn: Default::default(),
     });
     let worker = &gateway.worker;
-    let _reading = worker.host.spawn(door::run(gateway.clone()));
+    let _reading = worker.host.spawn(bidder::keep_door(gateway.clone()));
     let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));
     let _directing = worker.host.spawn(directions::announce(gateway.clone()));
     let _asking = worker.host.spawn(log::pass_on(gateway.clone()));
@@ -202,7 +197,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         (Greeting::Sibling, true) => relay::attend(&gateway, link).await,
         (Greeting::Bequest { deployment, index }, true) => {
             if let Some(server) = worker.server(deployment, index) {
-                server.inherit(link).await;
+                server.inheritance.inherit(link).await;
             }
         }
         (Greeting::Records { deployment, index }, true) => {
@@ -211,11 +206,12 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
             }
         }
         (Greeting::Mirror(name), true) => {
-            worker.keep_mirror(name, link).await;
+            worker.mirrors.keep(worker, name, link).await;
         }
         (Greeting::Carry(shard), _) => {
             if let Some(server) = worker.server(shard.window.deployment, shard.index) {
                 server
+                    .clearing
                     .send_carry(operator, shard.window, Section::State, link)
                     .await;
             }
@@ -223,6 +219,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         (Greeting::Resting(shard), _) => {
             if let Some(server) = worker.server(shard.window.deployment, shard.index) {
                 server
+                    .clearing
                     .send_carry(operator, shard.window, Section::Resting, link)
                     .await;
             }
@@ -234,7 +231,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
             true,
         ) => {
             if let Some(server) = worker.server(intake.window.deployment, intake.index) {
-                server.send_stream(intake.window, clearing, link);
+                server.clearing.send_stream(intake.window, clearing, link);
             }
         }
         (
@@ -247,13 +244,15 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         ) => {
             if let Some(server) = worker.server(intake.window.deployment, intake.index) {
                 server
-                    .rescue(operator, intake.window, clearing, request, link)
+                    .clearing
+                    .rescuer
+                    .answer(operator, intake.window, clearing, request, link)
                     .await;
             }
         }
         (Greeting::Counterpart { deployment, index }, false) => {
             if let Some(server) = worker.server(deployment, index) {
-                server.counterparts.adopt(operator, link);
+                server.local.counterparts.adopt(operator, link);
             }
         }
         (Greeting::Mpc { deployment, index }, false) => {

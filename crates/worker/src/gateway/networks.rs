@@ -1,7 +1,6 @@
 //! Passing a poster's change of a network on to the log: rule NW1.
 
-use super::Account;
-use crate::worker::Worker;
+use crate::{account::Account, worker::Worker};
 use bulkhead_protocol::{
     bidder::Reply,
     feed::Report,

@@ -9,14 +9,10 @@
 //! So the more siblings a worker has, the less often it writes to each, and its packets to all of
 //! them together stay few.
 
-use super::{
-    Account, Gateway,
-    account::Outlet,
-    bidder::{shard_of, weight_bytes},
-    delivery::Subscriber,
-};
+use super::{Gateway, bidder::shard_of, delivery::Subscriber};
 use crate::{
-    shard::OutputKeys,
+    account::{Account, Outlet},
+    door::weight_bytes,
     wire::{Greeting, Relayed, SIBLING_LIMITS, SiblingMessage},
 };
 use bulkhead_host::{Dial, Event, Events, Link, Sender, Task};
@@ -223,13 +219,20 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
                     serve(gateway, &account, request);
                 }
             }
-            Ok(SiblingMessage::OutputKeys(passed)) => OutputKeys::take(&gateway.worker, passed),
-            Ok(SiblingMessage::Leases(shard, leases)) => gateway.worker.take_leases(shard, leases),
+            Ok(SiblingMessage::OutputKeys(passed)) => gateway
+                .worker
+                .output_keys
+                .take(&gateway.worker.view(), passed),
+            Ok(SiblingMessage::Leases(shard, leases)) => {
+                if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
+                    server.intake.leases.add(shard.window, leases);
+                }
+            }
             Ok(SiblingMessage::Subscribe(shard, watches)) => {
                 if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
                     let subscriber = Subscriber::shared(gateway, Some(link.sender.clone()));
                     server
-                        .records
+                        .local
                         .archive
                         .subscribe(shard.window, &subscriber, watches);
                 }

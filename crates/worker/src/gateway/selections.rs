@@ -3,7 +3,8 @@
 //! A market's parties ask for much the same pages, so each is encoded and hashed once. An index on
 //! each word of the parameters finds the auctions that a filter admits, or that name a party.
 
-use super::{Account, Gateway, invitations::Invitations, listing};
+use super::{Gateway, invitations::Invitations, listing};
+use crate::account::Account;
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, codec};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Selection, selection_digest},

@@ -5,14 +5,15 @@
 //! That a window has closed when it was due is no news to a bidder. To say so to all would take the
 //! cores from the clearing, so that calendar is *held*, and shares a write with each bidder's results.
 
-use super::{Account, Gateway, directions};
-use crate::view::FeedState;
+use super::{Gateway, directions};
+use crate::account::Account;
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, Party, Window, codec};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply},
     ledger::Deployment,
     suspension::Suspension,
+    view::FeedState,
 };
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};

@@ -1,9 +1,6 @@
 //! The golden vectors of this crate. A change to one needs a new `FORMAT`: see CONTRIBUTING.md.
 
-use super::{
-    clearing::attempts,
-    seat::{handover, incarnation},
-};
+use super::{attempts, incarnation, seat::handover};
 use crate::wire::{Greeting, MpcHeader, Note, SiblingMessage};
 use bulkhead_primitives::golden::Vectors;
 
@@ -18,9 +15,9 @@ fn golden_vectors_are_unchanged() {
     vectors.encodings::<handover::Answer>("answer with a sibling's journals");
     vectors.encodings::<incarnation::Note>("record of a disk's history");
     vectors.encodings::<attempts::Note>("record of an attempt");
-    vectors.encodings::<super::records::handover::Want>("request for a sibling's record");
-    vectors.encodings::<super::records::handover::Answer>("answer with a sibling's record");
-    vectors.encodings::<super::records::cold_layout::Contents>("contents of a cold window");
-    vectors.encodings::<super::seat::mirror::Batch>("updates of a mirror");
+    vectors.encodings::<bulkhead_records::handover::Want>("request for a sibling's record");
+    vectors.encodings::<bulkhead_records::handover::Answer>("answer with a sibling's record");
+    vectors.encodings::<bulkhead_records::cold_layout::Contents>("contents of a cold window");
+    vectors.encodings::<super::mirror::Batch>("updates of a mirror");
     vectors.check(env!("CARGO_MANIFEST_DIR"));
 }

@@ -1,6 +1,6 @@
 //! The life of one window in one shard, as a state machine without I/O.
 //!
-//! [`Event`]s go in and [`Effect`]s come out. `window` carries the effects out, and
+//! [`Event`]s go in and [`Effect`]s come out. `serving::window` carries the effects out, and
 //! `verify/models/tests/window.rs` drives the same type through every order of events.
 //!
 //! Four things advance side by side, since a worker that is behind may learn of them in any order:
@@ -26,7 +26,7 @@
 //! The agreed set, the results and the record are large, and nothing here depends on what is in
 //! them. So they are type parameters, which the machine only passes on.
 
-pub use super::clearing::{
+pub use super::{
     attempts::{Attempt, Caution},
     failure::CannotCompute,
 };

@@ -10,8 +10,7 @@
 //! Such a worker also takes calls, and keeps them. So a link that is up is dialled again if its
 //! counterpart does not answer while others do, or never learns of our incarnation.
 
-use super::ShardServer;
-use crate::wire::Note;
+use crate::{shard::local::LocalShard, wire::Note};
 use bulkhead_host::Latest;
 use bulkhead_primitives::{Committee, Instant, OperatorId};
 use bulkhead_protocol::timing;
@@ -185,21 +184,21 @@ impl Reach {
             .until(|probes| probes.is_abandoned() == wanted)
             .await;
     }
-}
 
-pub async fn keep_asking(server: Arc<ShardServer>) {
-    let worker = &server.worker;
-    loop {
-        worker.host.sleep(timing::REACH_PROBE).await;
-        // It gives no more receipts, and questions would keep its links connected.
-        if server.is_finished(&worker.view()) {
-            server.reach.excuse_all(worker.host.now());
-            continue;
-        }
-        server.reach.note_questions();
-        for peer in worker.roster.committee().peers(worker.me) {
-            // Any question would do that is answered at once.
-            server.tell(peer, &Note::WantMyIncarnation);
+    pub async fn keep_asking(self: Arc<Self>, local: Arc<LocalShard>) {
+        let process = &local.process;
+        loop {
+            process.host.sleep(timing::REACH_PROBE).await;
+            // It gives no more receipts, and questions would keep its links connected.
+            if local.is_finished(&process.view()) {
+                self.excuse_all(process.host.now());
+                continue;
+            }
+            self.note_questions();
+            for peer in process.roster.committee().peers(process.me) {
+                // Any question would do that is answered at once.
+                local.tell(peer, &Note::WantMyIncarnation);
+            }
         }
     }
 }

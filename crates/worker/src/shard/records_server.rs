@@ -1,8 +1,7 @@
 //! What a shard's records need from the worker.
 
-use super::{OutputKeys, reach::Reach, window::Mailbox};
-use crate::{wire::Note, worker::Worker};
-
+use super::{clearing::output_keys::SharedKeys, mailbox::Mailbox, reach::Reach};
+use crate::{process::Process, wire::Note};
 use bulkhead_host::{DiskError, Latest, Mesh};
 use bulkhead_mpc_core::{Seeds, output_keys::HeldOutputKeys};
 use bulkhead_primitives::{DeploymentId, Instant, OperatorId, Party, Window, codec};
@@ -11,7 +10,8 @@ use bulkhead_records::{RecordMessage, Records, Server, Setting};
 use std::{collections::BTreeMap, sync::Arc};
 
 pub struct RecordsServer {
-    pub worker: Arc<Worker>,
+    pub process: Arc<Process>,
+    pub output_keys: Arc<SharedKeys>,
     pub counterparts: Mesh,
     pub live: Arc<Latest<BTreeMap<Window, Arc<Mailbox>>>>,
     pub reach: Arc<Reach>,
@@ -24,15 +24,15 @@ impl RecordsServer {
         index: u16,
         rules: &Arc<bulkhead_records::rules::Rules>,
     ) -> Result<Arc<Records>, DiskError> {
-        let worker = &self.worker;
+        let process = &self.process;
         let setting = Setting {
-            host: worker.host.clone(),
-            roster: worker.roster.clone(),
-            me: worker.me,
-            key: worker.key.clone(),
-            view: worker.view.clone(),
-            spools: worker.budgets.spools.clone(),
-            retention: worker.config.retention.clone(),
+            host: process.host.clone(),
+            roster: process.roster.clone(),
+            me: process.me,
+            key: process.key.clone(),
+            view: process.view.clone(),
+            spools: process.budgets.spools.clone(),
+            retention: process.config.retention.clone(),
             deployment,
             index,
             rules: rules.clone(),
@@ -55,7 +55,7 @@ impl Server for RecordsServer {
     }
 
     fn submit(&self, entry: Entry) {
-        self.worker.report(&Report::Submit(entry));
+        self.process.report(&Report::Submit(entry));
     }
 
     fn is_live(&self, window: Window) -> bool {
@@ -63,7 +63,7 @@ impl Server for RecordsServer {
     }
 
     fn has_heard_quorum_since(&self, since: Instant) -> bool {
-        let committee = self.worker.roster.committee();
+        let committee = self.process.roster.committee();
         self.reach.has_heard_quorum_since(committee, since)
     }
 
@@ -72,15 +72,15 @@ impl Server for RecordsServer {
         window: Window,
         seeds: &Arc<Seeds>,
     ) -> Box<dyn Fn(Party) -> HeldOutputKeys + Send> {
-        let keys = OutputKeys::shared(&self.worker, window.deployment, seeds);
-        Box::new(keys.in_window(window, &self.worker.view()))
+        let keys = self.output_keys.of(window.deployment, seeds);
+        Box::new(keys.in_window(window, &self.process.view()))
     }
 
     fn count_adoption(&self) {
-        self.worker.counters.lock().shards_adopted += 1;
+        self.process.counters.lock().shards_adopted += 1;
     }
 
     fn fail(&self, error: DiskError) {
-        self.worker.failures.send(error.into()).ok();
+        self.process.failures.send(error.into()).ok();
     }
 }

@@ -1,15 +1,12 @@
 //! Taking stock of a stopped worker's folder after a disaster, and filling one after a migration.
 
-pub use super::records::{
+pub use bulkhead_records::{
     cold_holdings::ask_cold_store,
     holdings::{AllHoldings, Holdings},
 };
 
-use super::{
-    records::archive::{intake_journal, record_journal, shard_named},
-    seat::{disk_check::check_disk, incarnation},
-};
-use crate::Error;
+use super::{incarnation, seat::disk_check::check_disk};
+use crate::error::Error;
 use bulkhead_host::{Condition, Host};
 use bulkhead_intake::refounding::HeldBooks;
 use bulkhead_primitives::{DeploymentId, OperatorId, Roster, Shard, Window, codec};
@@ -19,6 +16,7 @@ use bulkhead_protocol::{
     record::{PIECE_BYTES, Record},
     sighting::SightedSheet,
 };
+use bulkhead_records::archive::{intake_journal, record_journal, shard_named};
 use std::collections::BTreeSet;
 
 /// So many of a shard's latest records are read, since those decide which rounds have to be computed again.

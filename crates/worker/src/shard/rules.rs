@@ -1,15 +1,15 @@
 //! Loading each version of a deployment's rule as the log brings it.
 
-use crate::worker::Worker;
+use crate::process::Process;
 use bulkhead_primitives::DeploymentId;
 use bulkhead_records::rules::{Rule, Rules};
 use std::sync::Arc;
 
 /// Loads the versions that the ledger has by now.
-pub async fn catch_up(worker: &Worker, deployment: DeploymentId, rules: &Rules) {
+pub async fn catch_up(process: &Process, deployment: DeploymentId, rules: &Rules) {
     loop {
         let index = rules.read(Vec::len);
-        let next = worker.view.read(|view| {
+        let next = process.view.read(|view| {
             let deployment = view.deployment(deployment);
             let first_round = deployment.rules().versions().get(index)?.first_round;
             Some((first_round, deployment.program_of(first_round).clone()))
@@ -18,7 +18,7 @@ pub async fn catch_up(worker: &Worker, deployment: DeploymentId, rules: &Rules) 
             return;
         };
         let source = program.clone();
-        let loading = worker
+        let loading = process
             .host
             .contain(|host| host.compute(move || bulkhead_deployment::load(&source)));
         let engine = match loading.await {
@@ -35,13 +35,13 @@ pub async fn catch_up(worker: &Worker, deployment: DeploymentId, rules: &Rules) 
 }
 
 /// A version is in the log before its first round opens, so as a rule no window waits for this.
-pub async fn follow(worker: Arc<Worker>, deployment: DeploymentId, rules: Arc<Rules>) {
+pub async fn follow(process: Arc<Process>, deployment: DeploymentId, rules: Arc<Rules>) {
     loop {
         let loaded = rules.read(Vec::len);
-        worker
+        process
             .view
             .until(|view| view.deployment(deployment).rules().versions().len() > loaded)
             .await;
-        catch_up(&worker, deployment, &rules).await;
+        catch_up(&process, deployment, &rules).await;
     }
 }

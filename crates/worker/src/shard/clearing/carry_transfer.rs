@@ -6,11 +6,10 @@
 //! all, so a key cannot be hidden from it.
 
 use crate::{
-    gateway::TokenBucket,
-    shard::ShardServer,
+    shard::local::LocalShard,
     wire::{CARRY_LIMITS, Greeting},
 };
-use bulkhead_host::{Fetch, Fetcher, Link, Overlap};
+use bulkhead_host::{Fetch, Fetcher, Link, Overlap, TokenBucket};
 use bulkhead_primitives::{Committee, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{record::Carry, resting::HandOver, results::Publication, timing};
 use bytes::Bytes;
@@ -61,23 +60,23 @@ type Wanted<'a> = &'a (dyn Fn(&[u8]) -> bool + Sync);
 
 /// The `wanted` entries of a published shard, however long that takes.
 pub async fn fetch(
-    server: &ShardServer,
+    local: &LocalShard,
     shard: Shard,
     section: Section,
     wanted: Wanted<'_>,
 ) -> Vec<Vec<u8>> {
     let download = CarryDownload {
-        server,
+        local,
         shard,
         section,
         wanted,
         waits: Mutex::default(),
     };
-    Fetcher::new(&server.worker.host, &download).run().await
+    Fetcher::new(&local.process.host, &download).run().await
 }
 
 struct CarryDownload<'a> {
-    server: &'a ShardServer,
+    local: &'a LocalShard,
     shard: Shard,
     section: Section,
     wanted: Wanted<'a>,
@@ -100,10 +99,10 @@ impl Fetch for CarryDownload<'_> {
     /// Our own operator is the nearest, so it is asked first. Going on from there spreads the
     /// readers over the others.
     async fn choose(&self, _lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, ())> {
-        let worker = &self.server.worker;
-        let size = worker.roster.committee().size();
+        let process = &self.local.process;
+        let size = process.roster.committee().size();
         for turn in 0..size {
-            let operator = OperatorId(((worker.me.index() + turn) % size) as u8);
+            let operator = OperatorId(((process.me.index() + turn) % size) as u8);
             if !asked.contains(&operator) {
                 return Some((operator, ()));
             }
@@ -114,7 +113,7 @@ impl Fetch for CarryDownload<'_> {
     async fn attempt(&self, _lap: u32, operator: OperatorId, (): ()) -> Option<Vec<Vec<u8>>> {
         let shard = self.shard;
         let carries = fetch_from(self, operator).await?;
-        if operator != self.server.worker.me {
+        if operator != self.local.process.me {
             tracing::info!(path = "carry-from-peer", %shard, "read a carry from another operator");
         }
         Some(carries)
@@ -124,22 +123,22 @@ impl Fetch for CarryDownload<'_> {
 /// `None` unless the operator gives us the whole of the certified carry.
 async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Option<Vec<Vec<u8>>> {
     let CarryDownload {
-        server,
+        local,
         shard,
         section,
         wanted,
         ref waits,
     } = *download;
-    let worker = &server.worker;
-    let host = &worker.host;
-    let address = worker
+    let process = &local.process;
+    let host = &process.host;
+    let address = process
         .view()
-        .route(operator, server.deployment, shard.index)?
+        .route(operator, local.deployment, shard.index)?
         .to_owned();
     let connecting = host.connect(
         &address,
-        &worker.key,
-        worker.roster.key(operator)?,
+        &process.key,
+        process.roster.key(operator)?,
         CARRY_LIMITS,
     );
     let mut link = host.timeout(timing::STEP_TIMEOUT, connecting).await?.ok()?;
@@ -160,7 +159,7 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
     // An earlier window's carry is certified too, and would turn a key's state or a load's terms back.
     let is_certified = publication.cleared.shard == shard
         && publication.cleared.carry == handed_over.digest()
-        && publication.verify(&worker.roster);
+        && publication.verify(&process.roster);
     if !is_certified {
         tracing::warn!(path = "carry-refused", %operator, %shard, "a carry is not the certified one");
         return None;
@@ -186,18 +185,19 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
     Some(found)
 }
 
-impl ShardServer {
+impl Readers {
     /// Answers [`fetch`].
-    pub async fn send_carry(
+    pub async fn answer(
         &self,
+        local: &LocalShard,
         reader: OperatorId,
         window: Window,
         section: Section,
         mut link: Link,
     ) -> Option<()> {
-        let host = &self.worker.host;
-        let view = self.worker.view();
-        let deployment = view.deployment(self.deployment);
+        let host = &local.process.host;
+        let view = local.process.view();
+        let deployment = view.deployment(local.deployment);
         let form = &deployment.program_of(window.round).form;
         let may_have_any = match section {
             Section::State => form.state_key.is_some(),
@@ -214,14 +214,14 @@ impl ShardServer {
             return None;
         }
 
-        let (transfers, allowance) = self.clearing.carry_readers.0.get(reader.index())?;
+        let (transfers, allowance) = self.0.get(reader.index())?;
         let turn = async {
             let turn = host
                 .timeout(timing::STEP_TIMEOUT, transfers.acquire())
                 .await?
                 .ok()?;
             host.sleep(allowance.debt(host.now())).await;
-            let published = self.archive.published(window);
+            let published = local.archive.published(window);
             host.timeout(timing::STEP_TIMEOUT, published).await?;
             Some(turn)
         };
@@ -233,7 +233,7 @@ impl ShardServer {
             turn = turn => turn?,
         };
         let payer = Some((reader, allowance.clone()));
-        let reading = self.archive.announcement_for(window, payer);
+        let reading = local.archive.announcement_for(window, payer);
         let announcement = host.timeout(READING_TIME_MAX, reading).await?;
         // To charge for readers that have given up would keep the next ones waiting as long.
         if link.receiver.recv().now_or_never().is_some() {

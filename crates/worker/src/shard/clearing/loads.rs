@@ -6,18 +6,18 @@
 //! window before, and a load that runs once has nothing opened.
 
 use crate::shard::{
-    ShardServer,
     clearing::{
         carry_transfer::{self, SHARDS_AT_ONCE, Section},
-        failure::CannotCompute,
         table::{Counted, Table},
     },
+    failure::CannotCompute,
+    local::LocalShard,
 };
 use bulkhead_engine::Engine;
 use bulkhead_host::{DiskError, Host};
 use bulkhead_language::interface::Award;
 use bulkhead_mpc_core::{CircuitsSerial, MpcBackend, PadCache, Rows, Seeds};
-use bulkhead_primitives::{AuctionId, Party, Window};
+use bulkhead_primitives::{Party, Window};
 use bulkhead_protocol::{
     input_schema::InputSchema,
     ledger::WindowState,
@@ -52,10 +52,10 @@ struct Pads {
 }
 
 impl Pads {
-    async fn new(server: &ShardServer, previous: Window, window: Window) -> Self {
+    async fn new(local: &LocalShard, previous: Window, window: Window) -> Self {
         let both = |view: &Arc<FeedState>| view.seeds_of(previous).zip(view.seeds_of(window));
-        let (earlier, own) = server.worker.view.find(both).await;
-        let view = server.worker.view();
+        let (earlier, own) = local.process.view.find(both).await;
+        let view = local.process.view();
         let for_bids = |seeds: &Arc<Seeds>, window: Window| {
             let owners = view.deployment(window.deployment).pad_owners(window.round);
             PadCache::for_bids(seeds.clone(), window.deployment, owners)
@@ -91,8 +91,8 @@ impl Pads {
 }
 
 /// Waits until the round's loads are listed, and for whatever the window before has left of them.
-pub async fn inherit(server: Arc<ShardServer>, window: Window) -> Result<Inherited, CannotCompute> {
-    let Some((listed, routing)) = listing(&server, window).await? else {
+pub async fn inherit(local: Arc<LocalShard>, window: Window) -> Result<Inherited, CannotCompute> {
+    let Some((listed, routing)) = listing(&local, window).await? else {
         return Ok(Inherited::default());
     };
     let mut inherited = Inherited {
@@ -100,31 +100,31 @@ pub async fn inherit(server: Arc<ShardServer>, window: Window) -> Result<Inherit
         ..Inherited::default()
     };
     if window.stage == 0 {
-        inherited.record.news = LoadRecord::news_in(&listed, &routing, server.index);
+        inherited.record.news = LoadRecord::news_in(&listed, &routing, local.index);
     }
-    let Some(previous) = server.previous(window) else {
+    let Some(previous) = local.previous(window) else {
         return Ok(inherited);
     };
     if window.stage > 0 {
-        let announcement = server.archive.announcement(previous).await;
+        let announcement = local.archive.announcement(previous).await;
         let earlier = &announcement.result_index.results.loads;
         inherited.record.run_ends = earlier.run_ends.clone();
         inherited.record.resting = earlier.resting.clone();
         return Ok(inherited);
     }
 
-    let keeper = Keeper::new(&listed, &routing, server.index);
+    let keeper = Keeper::new(&listed, &routing, local.index);
     let mut terms = keeper.posted();
     if listed.resting > 0 {
-        take_over(&server, previous, window, &keeper, &mut terms).await?;
+        take_over(&local, previous, window, &keeper, &mut terms).await?;
     }
-    inherited.terms = Some((terms, Pads::new(&server, previous, window).await));
+    inherited.terms = Some((terms, Pads::new(&local, previous, window).await));
     Ok(inherited)
 }
 
 /// `None` if nobody could post for the round.
 async fn listing(
-    server: &ShardServer,
+    local: &LocalShard,
     window: Window,
 ) -> Result<Option<(Arc<RoundLoads>, Routing)>, CannotCompute> {
     let once_listed = |view: &Arc<FeedState>| {
@@ -137,14 +137,14 @@ async fn listing(
         let listing = || Ok(listed.zip(deployment.routing(window.round)));
         deployment.has_loads_for(window.round).then(listing)
     };
-    server.worker.view.find(once_listed).await
+    local.process.view.find(once_listed).await
 }
 
 /// Adds the terms that fall to this shard, from whichever shards of the window before have them.
 ///
 /// A load counts as having no terms only once every shard has been searched, however long that takes.
 async fn take_over(
-    server: &ShardServer,
+    local: &LocalShard,
     previous: Window,
     window: Window,
     keeper: &Keeper<'_>,
@@ -153,23 +153,23 @@ async fn take_over(
     let takes =
         |entry: &[u8], from| RestingLoad::load_of(entry).is_ok_and(|it| keeper.takes(it, from));
     let decode = |entry: &[u8]| RestingLoad::decode(entry).map_err(|_| CannotCompute::BadTerms);
-    if server.sharding(previous).has(server.index) {
-        let announcement = server.archive.announcement(previous).await;
+    if local.sharding(previous).has(local.index) {
+        let announcement = local.archive.announcement(previous).await;
         for entry in &announcement.result_index.results.loads.resting.0 {
-            if takes(entry, server.index) {
+            if takes(entry, local.index) {
                 terms.inherit(decode(entry)?);
             }
         }
     }
 
     let searches_all = keeper.lacks_any(terms);
-    let shards = server.sharding(window).count();
+    let shards = local.sharding(window).count();
     let is_searched =
-        |index: &u16| *index != server.index && (searches_all || index % shards == server.index);
-    let others = Vec::from_iter((0..server.sharding(previous).count()).filter(is_searched));
+        |index: &u16| *index != local.index && (searches_all || index % shards == local.index);
+    let others = Vec::from_iter((0..local.sharding(previous).count()).filter(is_searched));
     let search = |index| async move {
         let is_wanted = |entry: &[u8]| takes(entry, index);
-        carry_transfer::fetch(server, previous.shard(index), Section::Resting, &is_wanted).await
+        carry_transfer::fetch(local, previous.shard(index), Section::Resting, &is_wanted).await
     };
     let mut searches = stream::iter(others)
         .map(search)
@@ -277,10 +277,4 @@ pub fn run_end(tells_awards: bool, award: Option<Award>) -> Option<RunEnd> {
         return Some(RunEnd::Untold);
     }
     award.map(|award| RunEnd::Awarded(award.winner))
-}
-
-/// How the shard's runs of a round have ended. Waits until this window, the round's last, is published.
-pub async fn run_ends(server: &ShardServer, window: Window) -> Vec<(AuctionId, RunEnd)> {
-    let announcement = server.archive.announcement(window).await;
-    announcement.result_index.results.loads.run_ends.clone()
 }

@@ -3,37 +3,38 @@
 //! No share is sent before every intake shard's stream has ended in a manifest. Only an
 //! [`AgreedSet`] makes one, and only the log can bring that about.
 
-pub mod attempts;
 pub mod carry_transfer;
-pub mod failure;
-pub mod loads;
+mod demand;
+pub mod live_window;
+mod loads;
 pub mod output_keys;
-pub mod persistent;
-pub mod pool;
+mod pace;
+mod persistent;
+mod pool;
 pub mod role;
 pub mod shuffle;
 pub mod stock;
 mod streams;
-pub mod table;
+mod table;
 
 use crate::{
+    process::Process,
     shard::{
-        ShardServer,
+        attempts::Effort,
         clearing::{
-            attempts::Effort,
-            failure::CannotCompute,
+            live_window::LiveWindow,
             loads::Inherited,
             output_keys::{OutputKeys, ahead::derive_ahead},
+            pace::FINAL_STRETCH,
             shuffle::{Page, inflow},
-            streams::{LeftOver, Part, run_stream},
+            streams::{LeftOver, Part, busy_streams, run_stream},
             table::{AgreedTable, SampleRequest, Table, UnresolvedBatch},
         },
-        records::{record, results::Results},
-        window::{Lifecycle, WindowTask},
+        failure::CannotCompute,
+        local::LocalShard,
+        mailbox::Lifecycle,
     },
-    view::FeedState,
     wire::{Manifest, MpcHeader},
-    worker::Worker,
 };
 use bulkhead_deployment::sizing::BATCH_BYTES_MIN;
 use bulkhead_engine::{Auction, Engine, RoundSize};
@@ -41,27 +42,23 @@ use bulkhead_host::{DiskError, Host, Mesh, SpoolBudget, Task};
 use bulkhead_intake::{AgreedSet, KeptSheet};
 use bulkhead_mpc_core::{Evidence, PadCache, Seeds, StockCursor};
 use bulkhead_mpc_net::{Computation, Sink};
-use bulkhead_primitives::{Digest, OperatorId, Time, Window, codec};
+use bulkhead_primitives::{Digest, OperatorId, Window, codec};
 use bulkhead_protocol::{
     circuits::{Circuits, Cost},
     ledger::WindowState,
-    motion::Program,
     record::Carry,
     results::ShardResult,
     salt::ShardSalt,
     seal::agreed_set_digest,
     stock::Continuation,
+    view::FeedState,
 };
+use bulkhead_records::{record, results::Results};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, future::pending, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
-/// From this long before the close, the table is kept in order all the time.
-const FINAL_STRETCH: Duration = Duration::from_millis(500);
-/// Bids gather for one part in so many of the time that is left before that stretch.
-const PAUSE_PARTS: u32 = 16;
-const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// With less, the table would go to disk in runs of a few bids each.
 const TABLE_BYTES_MIN: u64 = 4 << 20;
 
@@ -79,7 +76,7 @@ pub struct Computed {
 
 struct Outlet {
     mesh: Mesh,
-    worker: Arc<Worker>,
+    process: Arc<Process>,
 }
 
 impl Sink for Outlet {
@@ -88,27 +85,27 @@ impl Sink for Outlet {
     }
 
     fn accuse(&self, evidence: Evidence) {
-        self.worker.accuse(evidence);
+        self.process.accuse(evidence);
     }
 }
 
 /// One attempt at a window, under one serial.
 #[derive(Clone)]
 pub struct Clearing {
-    pub live: WindowTask,
+    live: LiveWindow,
     /// It contains panics, so all of the attempt's tasks are started on it.
     host: Host,
     circuits: Circuits,
-    pub engine: Engine,
+    engine: Engine,
     /// With less memory it prepares less and runs fewer batches at once. It sends the same bytes
     /// all the same.
-    pub effort: Effort,
+    effort: Effort,
 }
 
 impl Clearing {
     /// These must be our own release's circuits.
     pub fn new(
-        live: &WindowTask,
+        live: &LiveWindow,
         engine: &Engine,
         host: Host,
         circuits: Circuits,
@@ -126,28 +123,28 @@ impl Clearing {
 
     /// What the table, the triples and the pages that are touched ahead each have a sixteenth of.
     pub fn bytes_before_the_close(&self) -> u64 {
-        let worker_bytes = self.live.server.worker.config.memory_bytes;
+        let worker_bytes = self.live.local.process.config.memory_bytes;
         crate::memory::less_quic(self.effort.memory_bytes, worker_bytes)
     }
 
-    /// Leaves its computation in the mailbox, where the peers' frames find it.
+    /// Leaves its computation in the workspace, where the peers' frames find it.
     pub async fn run(self) -> Result<Computed, CannotCompute> {
         let live = &self.live;
-        let server = &live.server;
-        let seeds = server
-            .worker
+        let local = &live.local;
+        let seeds = local
+            .process
             .view
             .find(|view| view.seeds_of(live.window))
             .await;
-        let owners = server
-            .worker
+        let owners = local
+            .process
             .view()
-            .deployment(server.deployment)
+            .deployment(local.deployment)
             .pad_owners(live.window.round);
-        let pads = Arc::new(PadCache::for_bids(seeds.clone(), server.deployment, owners));
+        let pads = Arc::new(PadCache::for_bids(seeds.clone(), local.deployment, owners));
         let outputs = &self.engine.interface().outputs;
         let has_private = outputs.iter().any(|output| output.is_private());
-        let output_keys = OutputKeys::shared(&server.worker, server.deployment, &seeds);
+        let output_keys = live.role.output_keys.of(local.deployment, &seeds);
         let _deriving = has_private.then(|| {
             self.host
                 .spawn(derive_ahead(live.clone(), output_keys.clone()))
@@ -158,7 +155,7 @@ impl Clearing {
         let overflow = self.host.spool(&SpoolBudget::new(0));
         let table = Table::new(
             &live.rule.program,
-            server.sharding(live.window),
+            local.sharding(live.window),
             pads,
             room_bytes,
             overflow,
@@ -179,13 +176,13 @@ impl Clearing {
         // before is published.
         loop {
             let cursor = self
-                .cursor_in(&server.worker.view())
+                .cursor_in(&local.process.view())
                 .ok_or(CannotCompute::ListingForgotten)?;
             let computation = Arc::new(self.start_computation(seeds.clone(), cursor.clone()));
-            *live.mailbox.computation.lock() = Some(computation.clone());
+            *live.workspace.computation.lock() = Some(computation.clone());
             let support = async {
                 futures::join!(
-                    shun_the_blamed(&server.worker, &computation),
+                    shun_the_blamed(&local.process, &computation),
                     self.prepare(
                         &computation,
                         pool::Arrivals {
@@ -219,29 +216,29 @@ impl Clearing {
     }
 
     fn cursor_in(&self, view: &FeedState) -> Option<StockCursor> {
-        let WindowTask { server, window, .. } = &self.live;
-        view.deployment(server.deployment)
-            .stock_cursor(server.shard(*window), self.circuits.serial)
+        let LiveWindow { local, window, .. } = &self.live;
+        view.deployment(local.deployment)
+            .stock_cursor(local.shard(*window), self.circuits.serial)
     }
 
     /// Waits until the window is agreed with this cursor, or the log gives another.
     async fn becomes_final(&self, cursor: &StockCursor) -> bool {
-        let WindowTask { server, window, .. } = &self.live;
+        let LiveWindow { local, window, .. } = &self.live;
         let verdict = |view: &Arc<FeedState>| {
             if self.cursor_in(view).as_ref() != Some(cursor) {
                 return Some(false);
             }
-            if view.deployment(server.deployment).stand(*window) == WindowState::Agreed {
+            if view.deployment(local.deployment).stand(*window) == WindowState::Agreed {
                 return Some(true);
             }
             None
         };
-        server.worker.view.find(verdict).await
+        local.process.view.find(verdict).await
     }
 
     fn start_computation(&self, seeds: Arc<Seeds>, cursor: StockCursor) -> Computation {
-        let WindowTask { server, window, .. } = &self.live;
-        let worker = &server.worker;
+        let LiveWindow { local, window, .. } = &self.live;
+        let process = &local.process;
         let serial = self.circuits.serial;
         let header = MpcHeader {
             window: *window,
@@ -250,31 +247,31 @@ impl Clearing {
         };
         let mut leftovers = None;
         if cursor.founder != *window {
-            tracing::info!(path = "stock-continued", shard = %server.shard(*window), founder = %cursor.founder);
+            tracing::info!(path = "stock-continued", shard = %local.shard(*window), founder = %cursor.founder);
             leftovers = stock::inherit(&self.live);
         }
-        let ledger = &worker.view().ledger;
+        let ledger = &process.view().ledger;
         let config = bulkhead_mpc_net::Config {
             host: self.host.clone(),
-            roster: worker.roster.clone(),
-            key: worker.key.clone(),
+            roster: process.roster.clone(),
+            key: process.key.clone(),
             seeds: Arc::new(seeds.in_branch(ledger.branch())),
             window_seeds: Arc::new(seeds.in_branch(ledger.branch_of(*window))),
-            shard: server.shard(*window),
+            shard: local.shard(*window),
             serial,
             shape: self.live.rule.program.shape,
             cursor,
             products_max: pool::products_max(self.bytes_before_the_close()),
             network: self.network(),
             prefix: codec::encode(&header),
-            spool: worker.spool(),
+            spool: process.spool(),
         };
         Computation::start(
             config,
             leftovers,
             Outlet {
-                mesh: server.clearing.mpc.clone(),
-                worker: worker.clone(),
+                mesh: self.live.role.mpc.clone(),
+                process: process.clone(),
             },
         )
     }
@@ -295,7 +292,16 @@ impl Clearing {
         }
         if let Err(panic) = self
             .host
-            .contain(|host| pool::fill(self, host, computation, arrivals))
+            .contain(|host| {
+                pool::fill(
+                    &self.live,
+                    &self.engine,
+                    self.bytes_before_the_close(),
+                    host,
+                    computation,
+                    arrivals,
+                )
+            })
             .await
         {
             tracing::error!(path = "forecast-panicked", window = %self.live.window, %panic, "preparing no more");
@@ -303,32 +309,13 @@ impl Clearing {
     }
 }
 
-/// Until the window's close. That is zero for one that is closed by hand, which may be at any moment.
-fn time_left(live: &WindowTask) -> Duration {
-    let worker = &live.server.worker;
-    let close = worker
-        .view()
-        .deployment(live.server.deployment)
-        .close_of(live.window);
-    if close == Time::NEVER {
-        return Duration::ZERO;
-    }
-    close.since(worker.host.wall_clock())
-}
-
-/// How long the bids that come now may wait to be cut up and forecast. Each time wakes several threads
-/// on cold caches, which costs far more than a few bids do.
-fn gathering_pause(live: &WindowTask) -> Duration {
-    (time_left(live).saturating_sub(FINAL_STRETCH) / PAUSE_PARTS).min(PAUSE_MAX)
-}
-
-async fn shun_the_blamed(worker: &Worker, computation: &Computation) {
+async fn shun_the_blamed(process: &Process, computation: &Computation) {
     loop {
-        let blamed = worker.view().ledger.blamed().clone();
+        let blamed = process.view().ledger.blamed().clone();
         for &operator in &blamed {
             computation.blame(operator);
         }
-        worker
+        process
             .view
             .until(|view| *view.ledger.blamed() != blamed)
             .await;
@@ -347,17 +334,17 @@ async fn fill_table(
     mut sample_requests: mpsc::Receiver<SampleRequest>,
     bids: Arc<Mutex<Vec<usize>>>,
 ) -> Result<(AgreedTable, Inherited), CannotCompute> {
-    let server = &live.server;
-    let worker = &server.worker;
-    let mut inheriting = host.spawn_heavy(loads::inherit(server.clone(), live.window));
+    let local = &live.local;
+    let process = &local.process;
+    let mut inheriting = host.spawn_heavy(loads::inherit(local.clone(), live.window));
     let mut inherited = None;
     loop {
         let is_closed = live.mailbox.read(Lifecycle::is_closed);
-        let close = worker
+        let close = process
             .view()
-            .deployment(server.deployment)
+            .deployment(local.deployment)
             .close_of(live.window);
-        let is_nearly_over = is_closed || worker.host.wall_clock() + FINAL_STRETCH >= close;
+        let is_nearly_over = is_closed || process.host.wall_clock() + FINAL_STRETCH >= close;
         if pages.is_empty() && (is_nearly_over || table.is_messy()) {
             // Sorting now saves time after the agreement, but gives way the moment there is news.
             let mut untidy = Some(0);
@@ -395,13 +382,13 @@ async fn fill_table(
     Ok((table.settle(&manifests.await)?, loads))
 }
 
-fn answer_sample(live: &WindowTask, engine: &Engine, table: &mut Table, request: SampleRequest) {
-    let server = &live.server;
-    let view = server.worker.view();
-    let auctions = auctions_of(server, &view, live.window);
+fn answer_sample(live: &LiveWindow, engine: &Engine, table: &mut Table, request: SampleRequest) {
+    let local = &live.local;
+    let view = local.process.view();
+    let auctions = auctions_of(local, &view, live.window);
     // The dry run has no more room than the real one.
     let overdrawn = view
-        .deployment(server.deployment)
+        .deployment(local.deployment)
         .overdrawn(live.window.round, table.bids_by_party());
     let bids = table.bids().iter().sum();
     let streams = busy_streams(&live.rule.program, engine, auctions.len(), bids).into();
@@ -433,28 +420,26 @@ async fn evaluate(
         engine,
         effort,
     } = clearing;
-    let server = &live.server;
+    let local = &live.local;
     let shard = agreed.shard;
-    let mut auctions = listed(server, live.window).ok_or(CannotCompute::ListingForgotten)?;
-    let engine = &persistent::heir(server, engine, live.window).await?;
-    let (carry_pads, dormant) = persistent::inherit(server, engine, live.window, &mut auctions)
+    let mut auctions = listed(local, live.window).ok_or(CannotCompute::ListingForgotten)?;
+    let engine = &persistent::heir(local, engine, live.window).await?;
+    let (carry_pads, dormant) = persistent::inherit(local, engine, live.window, &mut auctions)
         .await?
         .unzip();
-    let stage_before = match server.previous(live.window) {
-        Some(previous) if live.window.stage > 0 => {
-            Some(server.archive.announcement(previous).await)
-        }
+    let stage_before = match local.previous(live.window) {
+        Some(previous) if live.window.stage > 0 => Some(local.archive.announcement(previous).await),
         _ => None,
     };
     // One view serves for both, so that it cannot forget the window in between.
-    let view = server.worker.view();
+    let view = local.process.view();
     let agreement = view
         .ledger
         .agreement_digest(live.window)
         .ok_or(CannotCompute::ListingForgotten)?;
     let pads = Arc::new(output_keys.pads(live.window, &view));
     let overdrawn = table.overdrawn().clone();
-    table.bar(view.deployment(server.deployment).bars(live.window));
+    table.bar(view.deployment(local.deployment).bars(live.window));
     // A view holds the seeds of every epoch, which must go when they are erased.
     drop(view);
 
@@ -500,10 +485,9 @@ async fn evaluate(
         .max()
         .unwrap_or(0);
     // Other shards may have come to this worker since the window opened.
-    let memory_bytes =
-        (effort.memory_bytes).min(server.share_of(server.worker.config.memory_bytes));
+    let memory_bytes = (effort.memory_bytes).min(local.share_of(local.process.config.memory_bytes));
     let at_once = streams_at_once(
-        room_for_batches(server, live.window, memory_bytes),
+        room_for_batches(local, live.window, memory_bytes),
         largest_bytes,
         batch_bytes,
     );
@@ -590,7 +574,7 @@ async fn evaluate(
     // Every stream has finished, so these cover all that the window takes. Unused templates keep
     // their positions.
     cursor.positions.merge(&positions);
-    let next = server.shard(server.records.after(live.window));
+    let next = local.shard(local.records.after(live.window));
     // Without a continuation, the next window founds a new stock.
     let continuation = if cursor.positions.has_room() {
         Some(Continuation {
@@ -612,16 +596,6 @@ async fn evaluate(
     })
 }
 
-/// How many of the deployment's streams a window of this size takes. They are the first ones.
-pub fn busy_streams(program: &Program, engine: &Engine, auctions: usize, bids: usize) -> u8 {
-    engine.busy_streams(
-        program.shape.streams(),
-        program.stream_bids_min,
-        auctions,
-        bids,
-    )
-}
-
 /// A stream that has to wait for another's memory adds all of its exchanges to the wait. So room is
 /// set aside for the batches that this round has, with a margin, and not for the largest that any
 /// round could have.
@@ -635,13 +609,13 @@ fn streams_at_once(room_bytes: u64, largest_estimate_bytes: u64, batch_bytes_max
 
 /// A quarter of the shard's memory, less what the open windows' sheets take beyond an eighth for
 /// their index.
-fn room_for_batches(server: &ShardServer, window: Window, memory_bytes: u64) -> u64 {
-    let sheets: usize = server
+fn room_for_batches(local: &LocalShard, window: Window, memory_bytes: u64) -> u64 {
+    let sheets: usize = local
         .mailboxes()
         .iter()
         .map(|mailbox| mailbox.sheets.read(Vec::len))
         .sum();
-    let index_bytes = sheets as u64 * KeptSheet::index_bytes(server.sharding(window).even_parts());
+    let index_bytes = sheets as u64 * KeptSheet::index_bytes(local.sharding(window).even_parts());
     let excess_bytes = index_bytes.saturating_sub(memory_bytes / 8);
     (memory_bytes / 4).saturating_sub(excess_bytes)
 }
@@ -649,7 +623,7 @@ fn room_for_batches(server: &ShardServer, window: Window, memory_bytes: u64) -> 
 /// Fails if one auction alone may need more than the worker has. Trying it would put the other
 /// shards at risk.
 fn check_memory(
-    live: &WindowTask,
+    live: &LiveWindow,
     engine: &Engine,
     lots: &[Vec<UnresolvedBatch>],
 ) -> Result<(), CannotCompute> {
@@ -665,7 +639,7 @@ fn check_memory(
         .max()
         .unwrap_or(0)
         .min(most_bids);
-    let memory_bytes = live.server.worker.config.memory_bytes;
+    let memory_bytes = live.local.process.config.memory_bytes;
     let estimate_bytes = bids.saturating_mul(engine.bytes_a_bid(bids));
     if estimate_bytes.saturating_mul(2) < memory_bytes {
         return Ok(());
@@ -680,21 +654,21 @@ fn check_memory(
 }
 
 /// The shard's auctions; `None` if we are so late that the ledger has forgotten them.
-fn listed(server: &ShardServer, window: Window) -> Option<Vec<Auction>> {
-    let view = server.worker.view();
-    if view.deployment(server.deployment).stand(window) != WindowState::Agreed {
+fn listed(local: &LocalShard, window: Window) -> Option<Vec<Auction>> {
+    let view = local.process.view();
+    if view.deployment(local.deployment).stand(window) != WindowState::Agreed {
         return None;
     }
-    Some(auctions_of(server, &view, window))
+    Some(auctions_of(local, &view, window))
 }
 
-fn auctions_of(server: &ShardServer, view: &FeedState, window: Window) -> Vec<Auction> {
+fn auctions_of(local: &LocalShard, view: &FeedState, window: Window) -> Vec<Auction> {
     let auction = |(number, parameters): (_, &Vec<u64>)| Auction {
         number,
         parameters: parameters.clone(),
         ..Auction::default()
     };
-    server
+    local
         .listing(view, window.round)
         .into_iter()
         .map(auction)

@@ -6,12 +6,13 @@
 
 pub mod ahead;
 
-use crate::{view::FeedState, wire::PassedKeys, worker::Worker};
+use crate::wire::PassedKeys;
 use bulkhead_mpc_core::{
     PadCache, Seeds,
     output_keys::{self, HeldOutputKeys},
 };
-use bulkhead_primitives::{DeploymentId, Party, PublicKey, Window};
+use bulkhead_primitives::{DeploymentId, Party, PublicKey, SeedEpoch, Window};
+use bulkhead_protocol::view::FeedState;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -30,16 +31,20 @@ pub struct OutputKeys {
     by_reader: Mutex<BTreeMap<Reader, Option<HeldOutputKeys>>>,
 }
 
-impl OutputKeys {
+/// Those of all of a worker's shards. Each lives as long as a window of its epoch is being computed.
+#[derive(Default)]
+pub struct SharedKeys(Mutex<BTreeMap<(DeploymentId, SeedEpoch), Weak<OutputKeys>>>);
+
+impl SharedKeys {
     /// Those that another window of the epoch has, or else new ones.
-    pub fn shared(worker: &Worker, deployment: DeploymentId, seeds: &Arc<Seeds>) -> Arc<Self> {
-        let mut all = worker.output_keys.lock();
+    pub fn of(&self, deployment: DeploymentId, seeds: &Arc<Seeds>) -> Arc<OutputKeys> {
+        let mut all = self.0.lock();
         all.retain(|_, keys| keys.strong_count() > 0);
         let shared = all.entry((deployment, seeds.epoch())).or_default();
         if let Some(keys) = shared.upgrade() {
             return keys;
         }
-        let keys = Arc::new(Self {
+        let keys = Arc::new(OutputKeys {
             seeds: seeds.clone(),
             pairs: OnceLock::new(),
             deployment,
@@ -50,13 +55,13 @@ impl OutputKeys {
     }
 
     /// Keeps those that a sibling has derived, if some window here is of their epoch.
-    pub fn take(worker: &Worker, passed: PassedKeys) {
+    pub fn take(&self, view: &FeedState, passed: PassedKeys) {
         // An operator keeps its key when a cluster is founded anew, and a worker of the old one may still run.
-        if passed.genesis != *worker.view().ledger.roster().genesis() {
+        if passed.genesis != *view.ledger.roster().genesis() {
             return;
         }
         let name = (passed.deployment, passed.epoch);
-        let Some(keys) = worker.output_keys.lock().get(&name).and_then(Weak::upgrade) else {
+        let Some(keys) = self.0.lock().get(&name).and_then(Weak::upgrade) else {
             return;
         };
         let mut by_reader = keys.by_reader.lock();
@@ -64,7 +69,9 @@ impl OutputKeys {
             by_reader.entry(reader).or_insert(Some(held));
         }
     }
+}
 
+impl OutputKeys {
     /// The pads on a window's private outputs. The `view` must show the window agreed.
     pub fn pads(self: &Arc<Self>, window: Window, view: &FeedState) -> PadCache {
         let in_window = self.in_window(window, view);

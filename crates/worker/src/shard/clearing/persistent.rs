@@ -7,8 +7,9 @@
 //! window. When a round has fewer shards, each that has ended leaves its other keys to one that remains.
 
 use crate::shard::{
-    ShardServer,
     clearing::carry_transfer::{self, SHARDS_AT_ONCE, Section},
+    failure::StateError,
+    local::LocalShard,
 };
 use bulkhead_engine::{Auction, Dormant, Engine};
 use bulkhead_language::interface::StateKey;
@@ -18,56 +19,50 @@ use bulkhead_protocol::ledger::WindowState;
 use futures::{StreamExt, stream};
 use std::collections::BTreeSet;
 
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error("the ledger has forgotten the round's auctions")]
-    ListingForgotten,
-    #[error("this release cannot run the version that has left the state: {0}")]
-    FormerVersion(String),
-    #[error(transparent)]
-    Carry(#[from] bulkhead_engine::Error),
-}
-
 /// The engine that can read what the window before has left. In a version's first window, that is state
 /// as the former version has laid it out.
-pub async fn heir(server: &ShardServer, engine: &Engine, window: Window) -> Result<Engine, Error> {
-    let variables = server.worker.view.read(|view| {
-        let deployment = view.deployment(server.deployment);
+pub async fn heir(
+    local: &LocalShard,
+    engine: &Engine,
+    window: Window,
+) -> Result<Engine, StateError> {
+    let variables = local.process.view.read(|view| {
+        let deployment = view.deployment(local.deployment);
         let is_first = window.stage == 0 && deployment.rules().begins_at(window.round);
         is_first.then(|| deployment.state_kept_after(window.round - 1).to_vec())
     });
     let Some(variables) = variables.filter(|it| !it.is_empty()) else {
         return Ok(engine.clone());
     };
-    let former = server.rule_of(window.round - 1).await;
-    let former = former.engine.clone().map_err(Error::FormerVersion)?;
+    let former = local.rule_of(window.round - 1).await;
+    let former = former.engine.clone().map_err(StateError::FormerVersion)?;
     Ok(engine.inheriting(&former, &variables)?)
 }
 
 /// Fills in each auction's carry. Returns the pads that open it, and the state that waits here for
 /// a later round; `None` if nothing can have been left.
 pub async fn inherit(
-    server: &ShardServer,
+    local: &LocalShard,
     engine: &Engine,
     window: Window,
     auctions: &mut [Auction],
-) -> Result<Option<(CarryPads, Vec<Dormant>)>, Error> {
-    let Some(previous) = server.previous(window) else {
+) -> Result<Option<(CarryPads, Vec<Dormant>)>, StateError> {
+    let Some(previous) = local.previous(window) else {
         return Ok(None);
     };
-    let inherits_state = server
-        .worker
+    let inherits_state = local
+        .process
         .view()
-        .deployment(server.deployment)
+        .deployment(local.deployment)
         .inherits_state(window.round);
     if window.stage == 0 && !(inherits_state && engine.has_state()) {
         return Ok(None);
     }
-    let (listed, listed_keys) = listed_keys(server, engine, window)?;
+    let (listed, listed_keys) = listed_keys(local, engine, window)?;
 
     let mut own_carries = Vec::new();
-    if server.sharding(previous).has(server.index) {
-        let announcement = server.archive.announcement(previous).await;
+    if local.sharding(previous).has(local.index) {
+        let announcement = local.archive.announcement(previous).await;
         let carries = &announcement.result_index.results.carry.0;
         own_carries.extend(carries.iter().map(|carry| carry.to_vec()));
     }
@@ -83,26 +78,21 @@ pub async fn inherit(
         }
     }
     if engine.has_state() {
-        let arriving = search_other_shards(server, engine, previous, auctions).await;
+        let arriving = search_other_shards(local, engine, previous, auctions).await;
         engine.hand_out(arriving, auctions)?;
         staying
-            .extend(adopt_from_ended_shards(server, engine, previous, window, &listed_keys).await);
+            .extend(adopt_from_ended_shards(local, engine, previous, window, &listed_keys).await);
     }
 
-    let shards = server.sharding(window).count();
+    let shards = local.sharding(window).count();
     // With groups, another shard may clear any of the listed numbers.
-    let dormant = Dormant::numbered(
-        staying,
-        listed.div_ceil(shards.into()),
-        server.index,
-        shards,
-    );
-    let seeds = server
-        .worker
+    let dormant = Dormant::numbered(staying, listed.div_ceil(shards.into()), local.index, shards);
+    let seeds = local
+        .process
         .view
         .find(|view| view.seeds_of(previous))
         .await;
-    let branch = server.worker.view().ledger.branch_of(previous);
+    let branch = local.process.view().ledger.branch_of(previous);
     Ok(Some((
         seeds.in_branch(branch).carry_pads(previous),
         dormant,
@@ -111,19 +101,19 @@ pub async fn inherit(
 
 /// The state that no auction of this round takes, of those shards that have just ended and fall to us.
 async fn adopt_from_ended_shards(
-    server: &ShardServer,
+    local: &LocalShard,
     engine: &Engine,
     previous: Window,
     window: Window,
     listed_keys: &BTreeSet<StateKey>,
 ) -> Vec<Vec<u8>> {
-    let shards = server.sharding(window).count();
-    let ended = shards..server.sharding(previous).count();
-    let ours = Vec::from_iter(ended.filter(|index| index % shards == server.index));
+    let shards = local.sharding(window).count();
+    let ended = shards..local.sharding(previous).count();
+    let ours = Vec::from_iter(ended.filter(|index| index % shards == local.index));
     let is_unlisted =
         |carry: &[u8]| key_of(engine, carry).is_some_and(|key| !listed_keys.contains(&key));
     let read =
-        |index| carry_transfer::fetch(server, previous.shard(index), Section::State, &is_unlisted);
+        |index| carry_transfer::fetch(local, previous.shard(index), Section::State, &is_unlisted);
     // In order, since a carry's place picks its pad.
     stream::iter(ours)
         .map(read)
@@ -139,16 +129,16 @@ fn key_of(engine: &Engine, carry: &[u8]) -> Option<StateKey> {
 
 /// How many auctions the round has in all shards, and their keys.
 fn listed_keys(
-    server: &ShardServer,
+    local: &LocalShard,
     engine: &Engine,
     window: Window,
-) -> Result<(usize, BTreeSet<StateKey>), Error> {
-    let view = server.worker.view();
-    let deployment = view.deployment(server.deployment);
+) -> Result<(usize, BTreeSet<StateKey>), StateError> {
+    let view = local.process.view();
+    let deployment = view.deployment(local.deployment);
     // A forgotten listing reads as empty. We would then keep other keys than our peers do, and so
     // put a pad on another secret than theirs.
     if deployment.stand(window) != WindowState::Agreed {
-        return Err(Error::ListingForgotten);
+        return Err(StateError::ListingForgotten);
     }
     let interface = engine.interface();
     let auctions = deployment.auctions(window.round);
@@ -161,7 +151,7 @@ fn listed_keys(
 /// A key counts as new only once every shard has been searched. This waits for that however long it
 /// takes, since starting a key from its constants by mistake would lose its state for good.
 async fn search_other_shards(
-    server: &ShardServer,
+    local: &LocalShard,
     engine: &Engine,
     previous: Window,
     auctions: &[Auction],
@@ -175,12 +165,12 @@ async fn search_other_shards(
             wanted.insert(key);
         }
     }
-    let others: Vec<u16> = (0..server.sharding(previous).count())
-        .filter(|index| *index != server.index)
+    let others: Vec<u16> = (0..local.sharding(previous).count())
+        .filter(|index| *index != local.index)
         .collect();
     let is_wanted = |carry: &[u8]| key_of(engine, carry).is_some_and(|key| wanted.contains(&key));
     let search =
-        |index| carry_transfer::fetch(server, previous.shard(index), Section::State, &is_wanted);
+        |index| carry_transfer::fetch(local, previous.shard(index), Section::State, &is_wanted);
     let mut searches = stream::iter(others)
         .map(search)
         .buffer_unordered(SHARDS_AT_ONCE);

@@ -14,8 +14,10 @@
 //! Nothing here can affect what is computed.
 
 use crate::shard::{
-    clearing::{Clearing, busy_streams, gathering_pause, stock, table::SampleRequest, time_left},
-    window::{Lifecycle, WindowTask},
+    clearing::{
+        demand::Load, live_window::LiveWindow, stock, streams::busy_streams, table::SampleRequest,
+    },
+    mailbox::Lifecycle,
 };
 use bulkhead_engine::{Engine, RoundSize, Unevenness};
 use bulkhead_host::Host;
@@ -25,7 +27,7 @@ use bulkhead_mpc_net::Computation;
 use bulkhead_primitives::Instant;
 use bulkhead_protocol::timing;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
 const REVIEW: Duration = Duration::from_millis(100);
@@ -43,57 +45,6 @@ const BURST_FACTOR: usize = 5;
 /// A rule that takes more for a burst would keep the links busy for minutes on end.
 const BURST_PRODUCTS_MAX: u64 = 1 << 31;
 
-/// The size of one shard of one window.
-#[derive(Clone, Default)]
-struct Load {
-    auctions: usize,
-    /// For each input.
-    bids: Vec<usize>,
-}
-
-impl Load {
-    fn all_bids(&self) -> usize {
-        self.bids.iter().sum()
-    }
-
-    fn is_close_to(&self, other: &Self) -> bool {
-        let is_close = |one: usize, other: usize| one.abs_diff(other) <= one / 8;
-        is_close(self.auctions, other.auctions) && is_close(self.all_bids(), other.all_bids())
-    }
-}
-
-/// What the latest windows of one stage were like.
-#[derive(Clone, Default)]
-pub struct Demand {
-    /// What the last one took. Until it is computed, what it was expected to take.
-    usage: Usage,
-    /// The same if every stream had taken what any did. Each batch picks its own gates, and no stream can
-    /// use another's triples.
-    at_most: Usage,
-    /// Of the last two that had bids, by round.
-    loads: BTreeMap<u64, Load>,
-    /// The latest estimate for a burst, and the usual load that it was made from.
-    burst: Option<(Load, Usage)>,
-    /// The same for what the administrators expect.
-    expected: Option<(Load, Usage)>,
-}
-
-impl Demand {
-    fn note(&mut self, round: u64, load: Load, usage: Usage) {
-        self.at_most = usage.clone();
-        self.usage = usage;
-        self.loads.insert(round, load);
-        if self.loads.len() > 2 {
-            self.loads.pop_first();
-        }
-    }
-
-    /// The smaller of the last two, so that one burst does not call for another on top of it.
-    fn usual_load(&self) -> Option<&Load> {
-        self.loads.values().min_by_key(|load| load.all_bids())
-    }
-}
-
 /// The corrections of so many products take a sixteenth of the memory.
 pub fn products_max(memory_bytes: u64) -> u64 {
     memory_bytes / 16 * PRODUCTS_A_BYTE
@@ -108,7 +59,7 @@ pub struct Arrivals<'a> {
 
 /// What the window is expected to use.
 struct Forecast<'a> {
-    live: &'a WindowTask,
+    live: &'a LiveWindow,
     host: &'a Host,
     has_wide_gates: bool,
     arrivals: Arrivals<'a>,
@@ -133,20 +84,23 @@ struct Forecast<'a> {
 ///
 /// The engine runs on `host`. If that contains its panics, the window can go on without a pool.
 pub async fn fill(
-    clearing: &Clearing,
+    live: &LiveWindow,
+    engine: &Engine,
+    memory_bytes: u64,
     host: Host,
     computation: &Computation,
     arrivals: Arrivals<'_>,
 ) {
-    let live = &clearing.live;
     let mut pool = Pool {
-        clearing,
+        live,
+        engine,
+        memory_bytes,
         computation,
         is_stock_settled: false,
         forecast: Forecast {
             live,
             host: &host,
-            has_wide_gates: clearing.engine.has_wide_gates(),
+            has_wide_gates: engine.has_wide_gates(),
             arrivals,
             usage: Usage::default(),
             bids: 0,
@@ -163,7 +117,7 @@ pub async fn fill(
         tokio::select! {
             biased;
             () = live.mailbox.until(Lifecycle::is_closed) => {}
-            () = pool.follow_bids(), if !live.server.worker.config.cold => {}
+            () = pool.follow_bids(), if !live.local.process.config.cold => {}
         }
         pool.close().await;
         // The log may yet move the close.
@@ -173,15 +127,10 @@ pub async fn fill(
 
 /// The window has been computed, and has taken the stock from `start` to `end`. No forecast is as good a
 /// guide to the next.
-pub fn note_use(live: &WindowTask, start: &Positions, end: &Positions) {
+pub fn note_use(live: &LiveWindow, start: &Positions, end: &Positions) {
     let usage = Usage::between(start, end);
     report_traffic(live, &usage);
-    if let Some(demand) = live
-        .server
-        .clearing
-        .demand
-        .lock()
-        .get_mut(&demand_key(live))
+    if let Some(demand) = live.role.demand.lock().get_mut(&demand_key(live))
         && demand.loads.keys().next_back() == Some(&live.window.round)
     {
         demand.usage = usage;
@@ -189,22 +138,24 @@ pub fn note_use(live: &WindowTask, start: &Positions, end: &Positions) {
     }
 }
 
-fn demand_key(live: &WindowTask) -> (u64, u8) {
+fn demand_key(live: &LiveWindow) -> (u64, u8) {
     (live.rule.first_round, live.window.stage)
 }
 
-fn report_traffic(live: &WindowTask, usage: &Usage) {
+fn report_traffic(live: &LiveWindow, usage: &Usage) {
     // A product takes one bit to prepare. Openings may be folded to half of this.
     let bits_a_peer = usage.products().saturating_add(usage.opened_bits());
-    let server = &live.server;
-    server
-        .worker
-        .note_demand(server.shard(live.window), bits_a_peer / 8);
+    let local = &live.local;
+    local
+        .process
+        .note_demand(local.shard(live.window), bits_a_peer / 8);
 }
 
 /// Tells one computation what to make.
 struct Pool<'a> {
-    clearing: &'a Clearing,
+    live: &'a LiveWindow,
+    engine: &'a Engine,
+    memory_bytes: u64,
     computation: &'a Computation,
     forecast: Forecast<'a>,
     is_stock_settled: bool,
@@ -212,20 +163,20 @@ struct Pool<'a> {
 
 impl Pool<'_> {
     async fn follow_bids(&mut self) {
-        let Clearing { live, engine, .. } = self.clearing;
-        let server = &live.server;
-        let worker = &server.worker;
+        let Self { live, engine, .. } = *self;
+        let local = &live.local;
+        let process = &local.process;
         // After a move of the close there is no time to wait again.
         if !self.is_stock_settled {
             stock::until_settled(live, self.computation).await;
             self.is_stock_settled = true;
         }
-        worker
+        process
             .view
-            .until(|view| !server.listing(view, live.window.round).is_empty())
+            .until(|view| !local.listing(view, live.window.round).is_empty())
             .await;
-        let demand = server
-            .clearing
+        let demand = live
+            .role
             .demand
             .lock()
             .entry(demand_key(live))
@@ -264,22 +215,22 @@ impl Pool<'_> {
             let bids = self.forecast.bids.max(self.forecast.expected_bids);
             self.want(&wanted, last_bids.max(bids as usize), spare, burst_bids);
             let opened_bits = (self.forecast.usage.opened_bits()).max(expected.opened_bits());
-            let room_bytes = self.clearing.bytes_before_the_close() / 16;
+            let room_bytes = self.memory_bytes / 16;
             reserve
-                .grow(&worker.host, opened_bits.min(room_bytes))
+                .grow(&process.host, opened_bits.min(room_bytes))
                 .await;
-            worker.host.sleep(REVIEW.max(gathering_pause(live))).await;
+            process.host.sleep(REVIEW.max(live.gathering_pause())).await;
         }
     }
 
     async fn close(&mut self) {
-        let Clearing { live, engine, .. } = self.clearing;
+        let Self { live, engine, .. } = *self;
         if self.forecast.bids > 0 {
             let load = Load {
                 auctions: self.forecast.auctions(),
                 bids: self.forecast.arrivals.bids.lock().clone(),
             };
-            let mut demands = live.server.clearing.demand.lock();
+            let mut demands = live.role.demand.lock();
             let demand = demands.entry(demand_key(live)).or_default();
             demand.note(live.window.round, load, self.forecast.for_all_bids());
         }
@@ -292,10 +243,10 @@ impl Pool<'_> {
     }
 
     fn want(&self, usage: &Usage, bids: usize, burst: &Usage, burst_bids: usize) {
-        let Clearing { live, engine, .. } = self.clearing;
+        let Self { live, engine, .. } = *self;
         let auctions = self.forecast.auctions();
         let streams_for = |bids| busy_streams(&live.rule.program, engine, auctions, bids);
-        let most_products = products_max(self.clearing.bytes_before_the_close());
+        let most_products = products_max(self.memory_bytes);
         // Half the room is left for templates that this window's own bids turn out to call for.
         let most_spare = BURST_PRODUCTS_MAX.min(most_products / 2);
         self.computation.want_with_spare(
@@ -316,11 +267,10 @@ fn estimate(engine: &Engine, stage: u8, auctions: usize, bids: &[usize]) -> Usag
 
 /// What either kind of burst would take. Longer lists take other templates, so this is no multiple
 /// of the usual need.
-async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usage {
+async fn estimate_burst(live: &LiveWindow, engine: &Engine, host: &Host) -> Usage {
     let stage = live.window.stage;
     let demand = live
-        .server
-        .clearing
+        .role
         .demand
         .lock()
         .entry(demand_key(live))
@@ -346,8 +296,7 @@ async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usag
         usage.scaled(9, 8)
     };
     let usage = host.compute(estimating).await;
-    live.server
-        .clearing
+    live.role
         .demand
         .lock()
         .entry(demand_key(live))
@@ -358,9 +307,9 @@ async fn estimate_burst(live: &WindowTask, engine: &Engine, host: &Host) -> Usag
 
 impl Forecast<'_> {
     fn auctions(&self) -> usize {
-        let server = &self.live.server;
-        server
-            .listing(&server.worker.view(), self.live.window.round)
+        let local = &self.live.local;
+        local
+            .listing(&local.process.view(), self.live.window.round)
             .len()
     }
 
@@ -371,11 +320,11 @@ impl Forecast<'_> {
     /// What the bids that the administrators expect would take, whenever their number has changed. They
     /// speak of a first stage, whose lists share them evenly.
     async fn renew_expected(&mut self, engine: &Engine) -> Option<Usage> {
-        let WindowTask { server, window, .. } = self.live;
-        let in_auction = server
-            .worker
+        let LiveWindow { local, window, .. } = self.live;
+        let in_auction = local
+            .process
             .view()
-            .deployment(server.deployment)
+            .deployment(local.deployment)
             .expected_bids;
         if in_auction == 0 || window.stage > 0 {
             return None;
@@ -402,8 +351,9 @@ impl Forecast<'_> {
             bids: interface.inputs.iter().map(of_input).collect(),
         };
         let key = demand_key(self.live);
-        let known = server
-            .clearing
+        let known = self
+            .live
+            .role
             .demand
             .lock()
             .get(&key)
@@ -416,7 +366,7 @@ impl Forecast<'_> {
             .host
             .compute(move || estimate(&engine, 0, auctions, &bids))
             .await;
-        let mut demands = server.clearing.demand.lock();
+        let mut demands = self.live.role.demand.lock();
         demands.entry(key).or_default().expected = Some((load, usage.clone()));
         Some(usage)
     }
@@ -429,7 +379,7 @@ impl Forecast<'_> {
 
     fn is_stale(&self) -> bool {
         let bids = self.bids_so_far();
-        let is_near_close = time_left(self.live) <= timing::NEAR_CLOSE;
+        let is_near_close = self.live.time_left() <= timing::NEAR_CLOSE;
         // What the last window took is wanted already.
         let is_covered = bids <= self.last_bids;
         let parts = match (is_near_close, is_covered) {
@@ -459,7 +409,7 @@ impl Forecast<'_> {
     }
 
     async fn renew(&mut self, engine: &Engine) {
-        let server = &self.live.server;
+        let local = &self.live.local;
         let bids = self.arrivals.bids.lock().clone();
         let total = bids.iter().sum::<usize>() as u64;
         if total == 0 {
@@ -479,7 +429,7 @@ impl Forecast<'_> {
         };
         report_traffic(self.live, &self.usage);
         self.bids = total;
-        self.made_at = server.worker.host.now();
+        self.made_at = local.process.host.now();
     }
 
     /// Runs one stream's worth of the auctions with their secrets blanked, and scales that up.
@@ -494,9 +444,9 @@ impl Forecast<'_> {
         let sample = sample.await.ok()??;
         let engine = engine.clone();
         let window = self.live.window;
-        let server = &self.live.server;
+        let local = &self.live.local;
         let size = RoundSize {
-            auctions: server.listing(&server.worker.view(), window.round).len(),
+            auctions: local.listing(&local.process.view(), window.round).len(),
             bids: sample.all_bids as usize,
         };
         let streams = busy_streams(&self.live.rule.program, &engine, size.auctions, size.bids);
@@ -504,7 +454,7 @@ impl Forecast<'_> {
             && self.has_wide_gates
             && self.last_bids == 0
             && !is_rush(self.live);
-        let room_bytes = server.share_of(server.worker.config.memory_bytes) / 4;
+        let room_bytes = local.share_of(local.process.config.memory_bytes) / 4;
         let rehearse = move || {
             let batch = sample.lot.into_batch(window).ok()?;
             let burst = if looks_ahead {
@@ -531,12 +481,12 @@ impl Forecast<'_> {
 }
 
 /// Whether the window closes within its least time.
-fn is_rush(live: &WindowTask) -> bool {
-    let worker = &live.server.worker;
-    let view = worker.view();
-    let deployment = view.deployment(live.server.deployment);
+fn is_rush(live: &LiveWindow) -> bool {
+    let process = &live.local.process;
+    let view = process.view();
+    let deployment = view.deployment(live.local.deployment);
     let least_time = deployment.schedules.of(live.window.round).least_time();
-    worker.host.wall_clock() + least_time >= deployment.close_of(live.window)
+    process.host.wall_clock() + least_time >= deployment.close_of(live.window)
 }
 
 /// Memory that has been touched, and goes back to the allocator at the close for the computation to
@@ -556,33 +506,6 @@ impl Reserve {
         while (self.0.len() as u64) < pieces {
             self.0
                 .push(host.compute(|| vec![1; Self::PIECE_BYTES]).await);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn one_burst_is_not_the_usual_load_and_two_are() {
-        let mut demand = Demand::default();
-        for (round, bids, usual) in [
-            (0, 100, 100),
-            (1, 500, 100),
-            (2, 100, 100),
-            (3, 500, 100),
-            (4, 500, 500),
-        ] {
-            demand.note(
-                round,
-                Load {
-                    auctions: 1,
-                    bids: vec![bids],
-                },
-                Usage::default(),
-            );
-            assert_eq!(demand.usual_load().map(Load::all_bids), Some(usual));
         }
     }
 }

@@ -5,8 +5,8 @@
 //! stock, and blocks that are lost are made again.
 
 use crate::{
-    shard::{lifecycle::LULL, window::WindowTask},
-    worker::Worker,
+    process::Process,
+    shard::{clearing::live_window::LiveWindow, lifecycle::LULL},
 };
 use bulkhead_mpc_net::{Computation, Leftovers};
 use bulkhead_protocol::{feed::Report, ledger::Entry, stock::Continuation};
@@ -19,55 +19,54 @@ const CONTINUATION_WAIT_PARTS: u32 = 8;
 
 /// Waits for the time to prepare: when the window before is over, and the stock is unlikely to
 /// change.
-pub async fn until_settled(live: &WindowTask, computation: &Computation) {
-    let server = &live.server;
-    let worker = &server.worker;
-    let Some(previous) = server.previous(live.window) else {
+pub async fn until_settled(live: &LiveWindow, computation: &Computation) {
+    let local = &live.local;
+    let process = &local.process;
+    let Some(previous) = local.previous(live.window) else {
         return;
     };
-    if server.is_in(&worker.view(), previous) {
-        server.archive.published(previous).await;
+    if local.is_in(&process.view(), previous) {
+        local.archive.published(previous).await;
     } else {
-        worker
+        process
             .view
-            .until(|view| view.deployment(server.deployment).first_open() > previous)
+            .until(|view| view.deployment(local.deployment).first_open() > previous)
             .await;
     }
-    worker.after_delivery(previous).await;
+    process.after_delivery(previous).await;
     if computation.founder() != live.window {
-        return worker.host.sleep(LULL).await;
+        return process.host.sleep(LULL).await;
     }
     // If the log has this window go on in the old stock, whatever we have made of a new one is in
     // vain.
     let round = live.window.round;
-    let period = worker
+    let period = process
         .view()
-        .deployment(server.deployment)
+        .deployment(local.deployment)
         .schedules
         .of(round)
         .period;
-    worker
+    process
         .host
         .sleep(RETRY.max(period / CONTINUATION_WAIT_PARTS))
         .await;
-    *live.mailbox.leftovers.lock() = None;
+    *live.workspace.leftovers.lock() = None;
 }
 
 /// Submits our continuation until the ledger has it, or has no use for it.
-pub async fn vote(worker: Arc<Worker>, continuation: Continuation) {
-    let entry = Entry::Continuation(worker.sign(continuation));
-    while worker.view().ledger.allows(&entry).is_ok() {
-        worker.report(&Report::Submit(entry.clone()));
-        worker.host.sleep(RETRY).await;
+pub async fn vote(process: Arc<Process>, continuation: Continuation) {
+    let entry = Entry::Continuation(process.sign(continuation));
+    while process.view().ledger.allows(&entry).is_ok() {
+        process.report(&Report::Submit(entry.clone()));
+        process.host.sleep(RETRY).await;
     }
 }
 
 /// What the window before has left. That window keeps its blocks too, since a laggard may yet need
 /// them.
-pub fn inherit(live: &WindowTask) -> Option<Leftovers> {
-    let parked = live.mailbox.leftovers.lock().take();
-    let previous = live.server.mailbox(live.server.previous(live.window)?);
-    match previous.and_then(|mailbox| mailbox.computation()) {
+pub fn inherit(live: &LiveWindow) -> Option<Leftovers> {
+    let parked = live.workspace.leftovers.lock().take();
+    match live.role.computation(live.local.previous(live.window)?) {
         Some(computation) => Some(computation.leftovers()),
         None => parked,
     }
@@ -75,12 +74,12 @@ pub fn inherit(live: &WindowTask) -> Option<Leftovers> {
 
 /// Parks this window's leftovers with the next, in case the log has not yet said where that one
 /// starts.
-pub fn park_leftovers(live: &WindowTask) {
-    let Some(computation) = live.mailbox.computation() else {
+pub fn park_leftovers(live: &LiveWindow) {
+    let Some(computation) = live.workspace.computation() else {
         return;
     };
-    let next_window = live.server.records.after(live.window);
-    let Some(next) = live.server.mailbox(next_window) else {
+    let next_window = live.local.records.after(live.window);
+    let Some(next) = live.role.workspace(next_window) else {
         return;
     };
     // There is memory for one stock.

@@ -2,10 +2,10 @@
 //! without being cleared.
 
 use super::{
-    failure::CannotCompute,
     loads::{self, Amended},
     table::UnresolvedBatch,
 };
+use crate::shard::failure::CannotCompute;
 use bulkhead_engine::{Dormant, Engine};
 use bulkhead_host::{DiskError, Task};
 use bulkhead_mpc_core::{CircuitsSerial, Positions};
@@ -14,6 +14,7 @@ use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, Shard};
 use bulkhead_protocol::{
     circuits::Cost,
     load::{RoundLoads, RunEnd},
+    motion::Program,
     resting::LoadRecord,
     result_view,
     results::{AuctionResult, Withheld},
@@ -68,6 +69,16 @@ impl Part {
         self.carry.extend(passed_on);
         self.run_ends.sort_by_key(|(auction, _)| *auction);
     }
+}
+
+/// How many of the deployment's streams a window of this size takes. They are the first ones.
+pub fn busy_streams(program: &Program, engine: &Engine, auctions: usize, bids: usize) -> u8 {
+    engine.busy_streams(
+        program.shape.streams(),
+        program.stream_bids_min,
+        auctions,
+        bids,
+    )
 }
 
 pub async fn run_stream(

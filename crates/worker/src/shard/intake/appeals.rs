@@ -1,11 +1,11 @@
 //! Answering the [appeals](bulkhead_protocol::appeal) that a counterpart or our own intake passes on:
 //! rules A3 and A6 of `docs/protocol/inputs.md`.
 
-use crate::{
-    shard::{ShardServer, intake::driver::IntakeEvent},
-    wire::Note,
-    worker::Worker,
+use super::{
+    grantor::Grantor,
+    queues::{IntakeEvent, Queues},
 };
+use crate::{process::Process, shard::local::LocalShard, wire::Note};
 use bulkhead_intake::IntakeMessage;
 use bulkhead_primitives::{OperatorId, Party, Signed};
 use bulkhead_protocol::{
@@ -14,6 +14,7 @@ use bulkhead_protocol::{
     facts_appeal::{Facts, FactsAppeal},
     ledger::Ledger,
 };
+use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// More than an intake has open. A cheater may name any party.
@@ -22,7 +23,7 @@ const ANSWERS_KEPT_MAX: usize = 1024;
 /// The last answer that we have signed for each party. All seven operators pass on the same appeal,
 /// and may repeat it, so most questions need neither a check nor a signature.
 #[derive(Default)]
-pub struct SignedAnswers {
+struct SignedAnswers {
     grants: BTreeMap<Party, Signed<Grant>>,
     facts: BTreeMap<Party, Signed<Facts>>,
 }
@@ -34,76 +35,83 @@ fn keep<T>(answers: &mut BTreeMap<Party, T>, party: Party, answer: T) {
     answers.insert(party, answer);
 }
 
-impl ShardServer {
-    pub(in crate::shard) fn answer_appeal(&self, asker: OperatorId, appeal: &Appeal) {
+pub struct Appeals {
+    local: Arc<LocalShard>,
+    grantor: Arc<Grantor>,
+    queues: Arc<Queues>,
+    signed: Mutex<SignedAnswers>,
+}
+
+impl Appeals {
+    pub fn new(local: &Arc<LocalShard>, grantor: &Arc<Grantor>, queues: &Arc<Queues>) -> Self {
+        Self {
+            local: local.clone(),
+            grantor: grantor.clone(),
+            queues: queues.clone(),
+            signed: Mutex::default(),
+        }
+    }
+
+    pub fn answer(&self, asker: OperatorId, appeal: &Appeal) {
         let window = appeal.shard.window;
         // As under V2, nothing is granted for a round before it opens.
-        if appeal.shard != self.shard(window) || self.mailbox(window).is_none() {
+        if appeal.shard != self.local.shard(window) || self.queues.get(window).is_none() {
             return;
         }
         // Held from before the ledger is read until the grant is known, for `send_grants`.
-        let mut grants = self.intake.grants.lock();
+        let mut grants = self.grantor.grants.lock();
         let Some(grants) = &mut *grants else {
             return;
         };
-        let view = self.worker.view();
+        let view = self.local.process.view();
         let answer = self.grant_again(appeal, &view.ledger).or_else(|| {
-            self.intake
-                .known_grants
-                .read(|known| grants.answer_appeal(appeal, known, &view.ledger, &self.worker.key))
+            self.grantor.known.read(|known| {
+                grants.answer_appeal(appeal, known, &view.ledger, &self.local.process.key)
+            })
         });
         let Some(answer) = answer else {
             return;
         };
         if let Answer::Granted(grant) = &answer {
-            self.intake.known_grants.add(appeal.party, &appeal.wanted);
-            keep(
-                &mut self.intake.signed_answers.lock().grants,
-                appeal.party,
-                grant.clone(),
-            );
+            self.grantor.known.add(appeal.party, &appeal.wanted);
+            keep(&mut self.signed.lock().grants, appeal.party, grant.clone());
         }
-        self.intake
-            .known_grants
+        self.grantor
+            .known
             .answer_appeal_when_synced((asker, window, appeal.party), answer);
     }
 
     /// It is as if the first answer had been slow, so a rival that has come since changes nothing.
     fn grant_again(&self, appeal: &Appeal, ledger: &Ledger) -> Option<Answer> {
-        let answers = self.intake.signed_answers.lock();
+        let answers = self.signed.lock();
         let grant = answers.grants.get(&appeal.party)?;
         // After anybody's restart, the old grant may stand together with no others.
         let operators = ledger.roster().committee().operators();
-        let incarnations = operators.map(|operator| ledger.incarnation(self.scope(), operator));
+        let incarnations =
+            operators.map(|operator| ledger.incarnation(self.local.scope(), operator));
         let is_current = incarnations.eq(grant.statement.incarnations.iter().copied());
         (is_current && grant.statement.appeal == *appeal).then(|| Answer::Granted(grant.clone()))
     }
 
-    pub(in crate::shard) fn state_facts(&self, asker: OperatorId, appeal: FactsAppeal) {
+    pub fn state_facts(&self, asker: OperatorId, appeal: FactsAppeal) {
         let window = appeal.shard.window;
         // A round has no seed epoch before it opens.
-        let Some(mailbox) = self.mailbox(window) else {
+        let Some(queue) = self.queues.get(window) else {
             return;
         };
-        if appeal.shard != self.shard(window) {
+        if appeal.shard != self.local.shard(window) {
             return;
         }
-        let view = self.worker.view();
-        let deployment = view.deployment(self.deployment);
+        let view = self.local.process.view();
+        let deployment = view.deployment(self.local.deployment);
         let Some(seeds) = view.seeds.get(&deployment.epoch_of(window.round)) else {
             return;
         };
-        let Worker {
+        let Process {
             roster, me, key, ..
-        } = &*self.worker;
+        } = &*self.local.process;
         let calendar = Calendar::of(deployment);
-        let kept = self
-            .intake
-            .signed_answers
-            .lock()
-            .facts
-            .get(&appeal.party)
-            .cloned();
+        let kept = self.signed.lock().facts.get(&appeal.party).cloned();
         let is_current = |kept: &Signed<Facts>| {
             kept.statement.appeal == appeal && kept.statement.calendar == calendar.digest()
         };
@@ -113,36 +121,30 @@ impl ShardServer {
             let held = seeds.pad_keys(deployment.id, owner);
             Signed::new(appeal.answer(&calendar, &held, roster), roster, *me, key)
         });
-        keep(
-            &mut self.intake.signed_answers.lock().facts,
-            appeal.party,
-            facts.clone(),
-        );
+        keep(&mut self.signed.lock().facts, appeal.party, facts.clone());
         let facts = Box::new(facts);
         if asker == *me {
-            mailbox
-                .intake_driver
-                .send(IntakeEvent::OwnFacts(facts))
-                .ok();
+            queue.send(IntakeEvent::OwnFacts(facts));
         } else {
-            self.tell(asker, &Note::Intake(window, IntakeMessage::Facts(facts)));
+            self.local
+                .tell(asker, &Note::Intake(window, IntakeMessage::Facts(facts)));
         }
     }
-}
 
-pub async fn send_answers(server: Arc<ShardServer>) {
-    loop {
-        let answers = server.intake.known_grants.take_synced_answers().await;
-        for ((asker, window, party), answer) in answers {
-            let answer = Box::new(answer);
-            if asker != server.worker.me {
-                server.tell(
-                    asker,
-                    &Note::Intake(window, IntakeMessage::Answer(party, answer)),
-                );
-            } else if let Some(mailbox) = server.mailbox(window) {
-                let event = IntakeEvent::OwnAnswer(party, answer);
-                mailbox.intake_driver.send(event).ok();
+    pub async fn send_answers(self: Arc<Self>) {
+        loop {
+            let answers = self.grantor.known.take_synced_answers().await;
+            for ((asker, window, party), answer) in answers {
+                let answer = Box::new(answer);
+                if asker != self.local.process.me {
+                    self.local.tell(
+                        asker,
+                        &Note::Intake(window, IntakeMessage::Answer(party, answer)),
+                    );
+                } else if let Some(queue) = self.queues.get(window) {
+                    let event = IntakeEvent::OwnAnswer(party, answer);
+                    queue.send(event);
+                }
             }
         }
     }

@@ -4,9 +4,12 @@
 //! only itself. A party that has not had a turn lately goes ahead of all that have. The order follows
 //! from the arrivals alone, so it is about the same at every operator, and they sight the same sheets.
 //!
-//! A party that sends faster than that runs out of [room](crate::gateway::Room).
+//! A party that sends faster than that runs out of [room](crate::account::Room).
 
-use crate::gateway::{Account, Room, Submission};
+use crate::{
+    account::{Account, Room},
+    door::Submission,
+};
 use bulkhead_primitives::{Instant, Party, Signature};
 use bulkhead_protocol::sheet::Sheet;
 use std::{

@@ -10,35 +10,40 @@
 //! however many bidders send new sheets, and heartbeats, seals, acks and appeals wait behind no sheets.
 //! Bidders' signatures get the time that is left, and at least a share unless the close is upon us.
 
-use super::{batch_size::BatchSize, lag::LagMeter, stopwatch::Stopwatch};
+use super::{
+    backlog::Backlog,
+    batch_size::BatchSize,
+    lag::LagMeter,
+    queues::{IntakeEvent, Queue},
+    role::IntakeRole,
+    stopwatch::Stopwatch,
+};
 use crate::{
-    Error,
-    gateway::{Account, Room, Submission},
+    account::Account,
+    door::Submission,
+    error::Error,
+    process::Process,
     shard::{
-        intake::backlog::Backlog,
-        window::{Event, WindowTask},
+        local::LocalShard,
+        mailbox::{Event, Mailbox},
     },
-    view::FeedState,
     wire::Note,
-    worker::Worker,
 };
 use bulkhead_host::{
     DiskError, FairQueue, Host, Journal, Rng, Share, Spool, Spooled, Task, backend::Sleep,
 };
 use bulkhead_intake::{
-    Arrival, Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, IntakeMessage, Lane,
-    Start,
+    Arrival, Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, Lane, Start,
 };
-use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Signed, codec};
+use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
-    admin::Word,
-    appeal::{Answer, Appeal},
     bidder::Reply,
-    facts_appeal::{Facts, FactsAppeal},
     feed::Report,
     ledger::Entry,
     sheet::{Refusal, Sheet, SheetId},
+    view::FeedState,
 };
+use bulkhead_records::{archive::intake_journal, record::page_of};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -64,40 +69,6 @@ const LAST_DASH: Duration = Duration::from_secs(3);
 const LAST_READING: Duration = Duration::from_millis(1500);
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
-
-pub enum IntakeEvent {
-    Sheets(Vec<Submission>),
-    /// The driver's own: it is the turn of the backlog's next batch.
-    Batch,
-    /// The same for the signatures that wait.
-    Verify,
-    /// Its own too: every sheet that was read before this moment has come as `Sheets`.
-    HandedOver(Instant),
-    MySheets(Arc<Account>, Option<SheetId>, Room),
-    Appeal(Arc<Account>, Box<Appeal>, Room),
-    /// This worker's answer to a party's appeal.
-    OwnAnswer(Party, Box<Answer>),
-    FactsAppeal(Arc<Account>, FactsAppeal, Room),
-    /// This worker's answer to that.
-    OwnFacts(Box<Signed<Facts>>),
-    Peer(OperatorId, IntakeMessage, Room),
-    /// The next records of a journal that a sibling kept of this window, before the shard moved
-    /// here. The estate comes back once there is room for more, unless the intake needs no more.
-    ReadEstate(Box<Estate>, Vec<Bytes>, oneshot::Sender<Estate>),
-    /// All such journals have been read. If none of them can be an old copy, also the first run of
-    /// our own disk that completes them.
-    Inherit(Vec<Estate>, Option<usize>),
-    Vouched(Word),
-    /// The earlier windows that this one waits for have been cleared, and bidders have had all
-    /// of its auctions since then.
-    Ready(Instant),
-    /// The administrator has closed the window.
-    Close,
-    /// The clock has reached the window's close.
-    Due,
-    /// The window's record is stored, so its journal can go.
-    Finish,
-}
 
 /// Each of these has its own queue, and a share of the intake driver's time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -165,11 +136,14 @@ impl Records {
     }
 }
 
-pub async fn open_journal(worker: &Worker, shard: Shard) -> Result<(Journal, Records), DiskError> {
-    let spool = worker.spool();
+pub async fn open_journal(
+    process: &Process,
+    shard: Shard,
+) -> Result<(Journal, Records), DiskError> {
+    let spool = process.spool();
     let mut records = Vec::new();
-    let name = crate::shard::records::archive::intake_journal(shard);
-    let journal = worker
+    let name = intake_journal(shard);
+    let journal = process
         .host
         .replay_journal(&name, |record| records.push(spool.keep(record)))
         .await?;
@@ -212,8 +186,18 @@ enum Drain {
     Until(Instant, Vec<Submission>),
 }
 
+/// The window that a driver takes sheets for.
+#[derive(Clone)]
+pub struct LiveWindow {
+    pub role: Arc<IntakeRole>,
+    pub window: Window,
+    pub mailbox: Arc<Mailbox>,
+    pub queue: Arc<Queue>,
+}
+
 struct IntakeDriver {
-    live: WindowTask,
+    local: Arc<LocalShard>,
+    live: LiveWindow,
     intake: Intake,
     view: Arc<FeedState>,
     random: Rng,
@@ -238,20 +222,21 @@ struct IntakeDriver {
 }
 
 pub async fn run(
-    live: WindowTask,
+    live: LiveWindow,
     context: IntakeContext,
     start: Start,
     (journal, records): (Journal, Records),
     events: mpsc::UnboundedReceiver<IntakeEvent>,
 ) -> Result<(), Error> {
-    let worker = live.server.worker.clone();
+    let process = live.role.local.process.clone();
+    let door = live.role.door.clone();
     let mut driver = IntakeDriver::open(live, context, start, records).await?;
-    let mut events = FairQueue::new(&worker.host, events, IntakeEvent::sender);
+    let mut events = FairQueue::new(&process.host, events, IntakeEvent::sender);
     events.set_shares(Sender::share);
     let mut journal_state = JournalState::Idle(journal);
     let mut pace = driver.intake.pace();
-    let mut beat = worker.door.wish(pace.interval());
-    let mut tick = Tick::next(&worker.host, pace);
+    let mut beat = door.wish(pace.interval());
+    let mut tick = Tick::next(&process.host, pace);
     loop {
         driver.drain();
         journal_state = match journal_state {
@@ -266,17 +251,17 @@ pub async fn run(
         let earlier_pace = std::mem::replace(&mut pace, driver.intake.pace());
         let interval = driver.interval(pace);
         if interval != beat.interval {
-            beat = worker.door.wish(interval);
+            beat = door.wish(interval);
         }
         if pace.tick() < earlier_pace.tick() {
-            tick = Tick::next(&worker.host, pace);
+            tick = Tick::next(&process.host, pace);
         }
         // Each batch makes work for the peers, and theirs for us. New sheets would only keep the ones
         // that we have from being sighted. Cheaters alone are too few to hold them back.
-        let committee = worker.roster.committee();
+        let committee = process.roster.committee();
         let has_backlog = |lane| {
             let is_waiting = |peer: &OperatorId| events.has_backlog(Sender::Peer(*peer, lane));
-            committee.peers(worker.me).filter(is_waiting).count() > committee.faults()
+            committee.peers(process.me).filter(is_waiting).count() > committee.faults()
         };
         // A sheet that has been read can wait. A bidder that appeals has yet to send one.
         driver.are_answers_waiting = has_backlog(Lane::Appeals);
@@ -297,7 +282,7 @@ pub async fn run(
         };
         tokio::select! {
             biased;
-            _ = worker.view_after(&driver.view) => driver.look_around(&tick),
+            _ = process.view_after(&driver.view) => driver.look_around(&tick),
             synced = synced => {
                 let (journal, commit) = synced?;
                 journal_state = JournalState::Idle(journal);
@@ -305,15 +290,15 @@ pub async fn run(
             }
             () = &mut tick.alarm => {
                 driver.look_around(&tick);
-                tick = Tick::next(&worker.host, pace);
+                tick = Tick::next(&process.host, pace);
                 driver.tick();
             }
             first = events.recv() => {
                 // The clock is read after the sheets were. Otherwise a process that has stood still
                 // would sight sheets that came after the close.
                 driver.look_around(&tick);
-                if matches!(first, IntakeEvent::Batch) && worker.host.now() >= tick.due {
-                    tick = Tick::next(&worker.host, pace);
+                if matches!(first, IntakeEvent::Batch) && process.host.now() >= tick.due {
+                    tick = Tick::next(&process.host, pace);
                     driver.tick();
                 }
                 driver.read(first);
@@ -328,16 +313,17 @@ pub async fn run(
 
 impl IntakeDriver {
     async fn open(
-        live: WindowTask,
+        live: LiveWindow,
         context: IntakeContext,
         start: Start,
         records: Records,
     ) -> Result<Self, DiskError> {
-        let host = live.server.worker.host.clone();
-        let view = live.server.worker.view();
-        let journal = crate::shard::records::archive::intake_journal(context.shard);
+        let local = live.role.local.clone();
+        let host = local.process.host.clone();
+        let view = local.process.view();
+        let journal = intake_journal(context.shard);
         let known = view.clone();
-        let spool = live.server.worker.spool();
+        let spool = local.process.spool();
         let open = move || {
             let Records {
                 records,
@@ -352,10 +338,11 @@ impl IntakeDriver {
             reason: error.to_string(),
             is_damage: true,
         })?;
-        intake.set_granting(live.server.granting());
+        intake.set_granting(live.role.grantor.granting());
         intake.set_time(host.now(), host.wall_clock(), &view.ledger);
         intake.set_offered_until(Instant::LONG_AGO, &view.ledger);
         Ok(Self {
+            local,
             live,
             intake,
             view,
@@ -379,9 +366,9 @@ impl IntakeDriver {
 
     /// At the ledger and the clocks.
     fn look_around(&mut self, tick: &Tick) {
-        let before = std::mem::replace(&mut self.view, self.live.server.worker.view());
-        let host = &self.live.server.worker.host;
-        self.intake.set_granting(self.live.server.granting());
+        let before = std::mem::replace(&mut self.view, self.local.process.view());
+        let host = &self.local.process.host;
+        self.intake.set_granting(self.live.role.grantor.granting());
         let now = host.now();
         if self.intake.is_close_near(&self.view.ledger) {
             let meter = self.lag_meter.get_or_insert_with(|| LagMeter::start(host));
@@ -391,7 +378,7 @@ impl IntakeDriver {
         }
         self.intake
             .set_time(now, host.wall_clock(), &self.view.ledger);
-        if let Some(leases) = self.live.server.intake.leases.take(self.live.window) {
+        if let Some(leases) = self.live.role.leases.take(self.live.window) {
             self.intake.renew(leases);
         }
         if before.ledger.height() != self.view.ledger.height() {
@@ -402,7 +389,7 @@ impl IntakeDriver {
     /// A read and a write cost more than a sheet does. So a worker that can hardly keep up reads less
     /// often, and more of each party's sheets share them.
     fn interval(&mut self, pace: CommitInterval) -> Duration {
-        let host = &self.live.server.worker.host;
+        let host = &self.local.process.host;
         let now = host.now();
         if self.backlog.is_crowded(now) {
             self.crowded_until = now + CROWDED_TIME;
@@ -417,7 +404,7 @@ impl IntakeDriver {
     }
 
     fn drain(&mut self) {
-        let worker = &self.live.server.worker;
+        let process = &self.local.process;
         if matches!(self.drain, Drain::Until(..)) {
             // Or a flood could put off the seals, and so give cheaters time to choose.
             self.backlog.drop_floods();
@@ -427,17 +414,17 @@ impl IntakeDriver {
         {
             self.intake.set_offered_until(*moment, &self.view.ledger);
             for submission in later.drain(..) {
-                self.backlog.add(submission, worker.host.now());
+                self.backlog.add(submission, process.host.now());
             }
             self.drain = Drain::Idle;
         }
         if matches!(self.drain, Drain::Idle) && self.intake.awaits_offers() {
-            let marker = IntakeEvent::HandedOver(worker.host.now());
-            let live = self.live.clone();
-            let swept = worker.door.sweep();
-            let _sweeping = worker.host.spawn(async move {
+            let marker = IntakeEvent::HandedOver(process.host.now());
+            let queue = self.live.queue.clone();
+            let swept = self.live.role.door.sweep();
+            let _sweeping = process.host.spawn(async move {
                 swept.await;
-                live.mailbox.intake_driver.send(marker).ok();
+                queue.send(marker);
             });
             self.drain = Drain::Begun { _sweeping };
         }
@@ -448,21 +435,21 @@ impl IntakeDriver {
         if self.backlog.is_empty() {
             return false;
         }
-        let worker = &self.live.server.worker;
-        let now = worker.host.now();
+        let process = &self.local.process;
+        let now = process.host.now();
         let is_starved = self.lag_meter.as_ref().is_some_and(|it| it.is_starved(now));
         let is_reading_last = match self.drain {
             Drain::Idle => (Duration::from_micros(1)..LAST_READING).contains(&self.time_left()),
             Drain::Begun { .. } => true,
             Drain::Until(..) => false,
         };
-        !(is_starved && is_reading_last && worker.door.is_behind(now))
+        !(is_starved && is_reading_last && self.live.role.door.is_behind(now))
     }
 
     fn time_left(&self) -> Duration {
         let window = self.live.window;
         let close = self.view.deployment(window.deployment).close_of(window);
-        close.since(self.live.server.worker.host.wall_clock())
+        close.since(self.local.process.host.wall_clock())
     }
 
     /// `is_behind` is whether the peers' sightings or answers wait.
@@ -474,14 +461,15 @@ impl IntakeDriver {
             // Until then cheaters can choose among sheets, so the seals come first.
             return self.intake.is_full(&self.view.ledger);
         }
-        let worker = &self.live.server.worker;
-        let is_pressed =
-            is_behind || !self.backlog.is_empty() || worker.door.is_behind(worker.host.now());
+        let process = &self.local.process;
+        let is_pressed = is_behind
+            || !self.backlog.is_empty()
+            || self.live.role.door.is_behind(process.host.now());
         !is_pressed || self.time_left() > LAST_DASH
     }
 
     fn tick(&mut self) {
-        let now = self.live.server.worker.host.now();
+        let now = self.local.process.host.now();
         let is_overdue = self.backlog.is_overdue(now, self.intake.pace().tick() / 2);
         if is_overdue || self.intake.unverified() > 2 * self.verify_size.get() {
             self.intake.note_backlog();
@@ -491,8 +479,8 @@ impl IntakeDriver {
         }
         self.intake.tick(&self.view.ledger);
         let word = self.intake.awaited_word(&self.view.ledger);
-        if std::mem::replace(&mut *self.live.mailbox.awaited_word.lock(), word) != word {
-            self.live.server.worker.serving_changed.notify_one();
+        if std::mem::replace(&mut *self.live.queue.awaited_word.lock(), word) != word {
+            self.local.process.serving_changed.notify_one();
         }
         self.hand_over_sheets();
     }
@@ -501,8 +489,8 @@ impl IntakeDriver {
         let ledger = &self.view.ledger;
         match event {
             IntakeEvent::Sheets(batch) => {
-                self.stopwatch.arrived(&self.live.server, &batch);
-                let now = self.live.server.worker.host.now();
+                self.stopwatch.arrived(&self.local, &batch);
+                let now = self.local.process.host.now();
                 for submission in batch {
                     match &mut self.drain {
                         Drain::Until(_, later) => later.push(submission),
@@ -513,14 +501,14 @@ impl IntakeDriver {
             IntakeEvent::HandedOver(moment) => self.drain = Drain::Until(moment, Vec::new()),
             IntakeEvent::Verify => {
                 self.is_verify_queued = false;
-                let host = &self.live.server.worker.host;
+                let host = &self.local.process.host;
                 let began = host.now();
                 let sheets = (self.intake).verify(self.verify_size.get(), ledger, &mut self.random);
                 self.verify_size.note(sheets, host.now().since(began));
             }
             IntakeEvent::Batch => {
                 self.is_batch_queued = false;
-                let host = self.live.server.worker.host.clone();
+                let host = self.local.process.host.clone();
                 let began = host.now();
                 let batch = self.backlog.next_batch(self.batch_size.get(), began);
                 let sheets = batch.len();
@@ -550,10 +538,10 @@ impl IntakeDriver {
                 }
             }
             IntakeEvent::Inherit(estates, own_run) => {
-                let server = &self.live.server;
-                let start = if own_run.is_some_and(|run| server.evidence().covers(run)) {
+                let local = &self.local;
+                let start = if own_run.is_some_and(|run| local.evidence().covers(run)) {
                     Start::Current
-                } else if server.worker.host.is_disk_refuted() {
+                } else if local.process.host.is_disk_refuted() {
                     // No sibling's journals make up for what our own disk has lost.
                     return;
                 } else {
@@ -583,9 +571,9 @@ impl IntakeDriver {
         else {
             return;
         };
-        match crate::shard::records::record::page_of(own.into_iter(), after) {
+        match page_of(own.into_iter(), after) {
             Ok((sheets, is_last)) => account.tell(&Reply::MySheets {
-                shard: self.live.server.shard(self.live.window),
+                shard: self.local.shard(self.live.window),
                 after,
                 sheets,
                 is_last,
@@ -597,7 +585,7 @@ impl IntakeDriver {
     }
 
     fn take_batch(&mut self, batch: Vec<(Sheet, Instant)>) {
-        let worker = &self.live.server.worker;
+        let process = &self.local.process;
         let ledger = &self.view.ledger;
         let mut inspected = Vec::new();
         let mut refused = BTreeMap::<_, Vec<_>>::new();
@@ -618,7 +606,7 @@ impl IntakeDriver {
             self.tell(party, &Reply::Refused { sheets, reason });
         }
         let taken = self.intake.offer(inspected, ledger, &mut self.random);
-        worker.counters.lock().sheets_taken += taken as u64;
+        process.counters.lock().sheets_taken += taken as u64;
     }
 
     /// Starts the next group commit that has anything to write.
@@ -633,7 +621,7 @@ impl IntakeDriver {
                 }
                 let mirrored = self
                     .live
-                    .server
+                    .role
                     .mirroring
                     .append(self.live.window, commit.records());
                 let syncing = async move {
@@ -649,22 +637,23 @@ impl IntakeDriver {
     }
 
     fn carry_out(&mut self) {
-        let WindowTask {
-            server,
+        let LiveWindow {
+            role,
             window,
             mailbox,
             ..
         } = self.live.clone();
+        let local = &role.local;
         if self.intake.is_suspended_by_fast_clock(&self.view.ledger) {
-            *server.intake.suspended_by_fast_clock.lock() = server.worker.host.now();
+            *role.suspended_by_fast_clock.lock() = local.process.host.now();
         }
         if self.intake.is_closed() {
             self.hand_over_sheets();
             if !self.closed {
                 self.closed = true;
-                tracing::debug!(shard = %server.shard(window), sheets = self.handed_over, "closed");
+                tracing::debug!(shard = %local.shard(window), sheets = self.handed_over, "closed");
                 mailbox.handle(Event::Closed);
-                self.stopwatch.closed(&server, window);
+                self.stopwatch.closed(local, window);
             }
         } else if std::mem::take(&mut self.closed) {
             mailbox.handle(Event::Reopened);
@@ -684,27 +673,27 @@ impl IntakeDriver {
                         (note, frame)
                     });
                     if is_urgent {
-                        server.counterparts.overtake(peer, frame);
+                        local.counterparts.overtake(peer, frame);
                     }
                     notes.entry(peer).or_default().push(frame.clone());
                 }
                 Effect::ToBidder(party, reply) => replies.push((party, reply)),
-                Effect::WantOwnGrant(appeal) => server.answer_appeal(server.worker.me, &appeal),
-                Effect::WantOwnFacts(appeal) => server.state_facts(server.worker.me, appeal),
+                Effect::WantOwnGrant(appeal) => role.appeals.answer(local.process.me, &appeal),
+                Effect::WantOwnFacts(appeal) => role.appeals.state_facts(local.process.me, appeal),
                 Effect::ToLog(seal) => {
-                    tracing::debug!(shard = %server.shard(window), "our seal is held");
-                    server.worker.report(&Report::Submit(Entry::Seal(seal)));
+                    tracing::debug!(shard = %local.shard(window), "our seal is held");
+                    local.process.report(&Report::Submit(Entry::Seal(seal)));
                 }
-                Effect::ToLeader(seals) => server.worker.report(&Report::Seals(seals)),
-                Effect::MoveClose(wanted) => server
-                    .worker
+                Effect::ToLeader(seals) => local.process.report(&Report::Seals(seals)),
+                Effect::MoveClose(wanted) => local
+                    .process
                     .report(&Report::Submit(Entry::MoveClose(wanted))),
-                Effect::PartySeal(seal) => server.worker.report(&Report::Submit(*seal)),
+                Effect::PartySeal(seal) => local.process.report(&Report::Submit(*seal)),
                 Effect::Recovered => mailbox.handle(Event::Recovered),
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
                     if let Some(leases) = self.intake.take_leases() {
-                        server.pass_on_leases(window, leases);
+                        role.leases.pass_on(window, leases);
                     }
                     // The sheets go first, since the clearing takes no more once it has the set.
                     self.hand_over_sheets();
@@ -713,11 +702,11 @@ impl IntakeDriver {
             }
         }
         for (peer, notes) in notes {
-            server.counterparts.send_now(peer, notes);
+            local.counterparts.send_now(peer, notes);
         }
         for (party, reply) in replies {
             self.tell(party, &reply);
-            self.stopwatch.replied(&server, party, &reply);
+            self.stopwatch.replied(local, party, &reply);
         }
     }
 
@@ -734,7 +723,7 @@ impl IntakeDriver {
 
     fn tell(&self, party: Party, reply: &Reply) {
         if let Reply::Refused { sheets, .. } = reply {
-            self.live.server.worker.counters.lock().sheets_refused += sheets.len() as u64;
+            self.local.process.counters.lock().sheets_refused += sheets.len() as u64;
         }
         if let Some(account) = self.backlog.account(party) {
             account.tell_now(reply);

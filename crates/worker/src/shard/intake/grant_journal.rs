@@ -3,7 +3,7 @@
 //! A grant may be all that shows a bidder's process that another has taken higher versions. So none is
 //! told of before it is synced. What an old or empty disk lacks comes back by `grant_recovery`.
 
-use crate::{Error, gateway::Account, shard::seat::mirror::owner::Mirroring};
+use crate::{account::Account, error::Error, shard::mirror::owner::Mirroring};
 use bulkhead_host::{Condition, DiskError, Host, Journal, Latest};
 use bulkhead_primitives::{DeploymentId, Instant, OperatorId, Party, Window, codec};
 use bulkhead_protocol::{

@@ -9,20 +9,28 @@
 //! agreed, a bidder reads every sheet that can count. If the window opened after our incarnation, no
 //! earlier one has granted a range for it, since none is granted before its round opens.
 
+use super::{
+    grantor::Grantor,
+    queues::{IntakeEvent, Queues},
+};
 use crate::{
-    gateway::Room,
-    shard::{ShardServer, intake::driver::IntakeEvent, window::Lifecycle},
+    account::Room,
+    shard::{local::LocalShard, mailbox::Lifecycle},
     wire::Note,
 };
 use bulkhead_host::Latest;
 use bulkhead_intake::{BookReport, IntakeMessage};
-use bulkhead_primitives::{OperatorId, Party, Window, codec};
+use bulkhead_primitives::{OperatorId, Party, Window};
 use bulkhead_protocol::{incarnation::Incarnation, timing, versions::GrantPage};
 use rand::RngExt;
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-#[derive(Default)]
-pub struct GrantRecovery(Latest<BTreeMap<OperatorId, Peer>>);
+pub struct GrantRecovery {
+    local: Arc<LocalShard>,
+    grantor: Arc<Grantor>,
+    queues: Arc<Queues>,
+    peers: Latest<BTreeMap<OperatorId, Peer>>,
+}
 
 #[derive(Default)]
 struct Peer {
@@ -33,14 +41,28 @@ struct Peer {
     page: Option<GrantPage>,
 }
 
+/// While this stays the same, a peer gains no grant that we could need from it.
+fn progress(report: &BookReport) -> (Incarnation, bool, bool) {
+    (report.my_incarnation, report.rebuilding, report.recovering)
+}
+
 impl GrantRecovery {
+    pub fn new(local: &Arc<LocalShard>, grantor: &Arc<Grantor>, queues: &Arc<Queues>) -> Self {
+        Self {
+            local: local.clone(),
+            grantor: grantor.clone(),
+            queues: queues.clone(),
+            peers: Latest::default(),
+        }
+    }
+
     fn update<R>(&self, peer: OperatorId, change: impl FnOnce(&mut Peer) -> R) -> R {
-        self.0
+        self.peers
             .update(|peers| change(peers.entry(peer).or_default()))
     }
 
     async fn until(&self, peer: OperatorId, holds: impl Fn(&Peer) -> bool) {
-        self.0
+        self.peers
             .until(|peers| peers.get(&peer).is_some_and(&holds))
             .await;
     }
@@ -53,36 +75,20 @@ impl GrantRecovery {
             }
         });
     }
-}
 
-/// While this stays the same, a peer gains no grant that we could need from it.
-fn progress(report: &BookReport) -> (Incarnation, bool, bool) {
-    (report.my_incarnation, report.rebuilding, report.recovering)
-}
-
-impl ShardServer {
-    pub(in crate::shard) fn hold_report(
-        &self,
-        from: OperatorId,
-        window: Window,
-        report: BookReport,
-        room: Room,
-    ) {
-        let mailbox = self.mailbox(window);
+    pub fn hold_report(&self, from: OperatorId, window: Window, report: BookReport, room: Room) {
+        let mailbox = self.local.mailbox(window);
         if mailbox.is_some_and(|mailbox| !mailbox.read(Lifecycle::is_recovered)) {
-            self.intake
-                .grant_recovery
-                .update(from, |peer| peer.reports.insert(window, (report, room)));
+            self.update(from, |peer| peer.reports.insert(window, (report, room)));
         }
     }
 
     /// Passes one peer's reports on to the intakes, until the task is dropped.
-    pub(in crate::shard) async fn relay_reports(self: Arc<Self>, from: OperatorId) {
-        let recovery = &self.intake.grant_recovery;
+    pub async fn relay_reports(self: Arc<Self>, from: OperatorId) {
         let mut relayed = BTreeMap::new();
         loop {
-            recovery.until(from, |peer| !peer.reports.is_empty()).await;
-            let mut reports = recovery.update(from, |peer| mem::take(&mut peer.reports));
+            self.until(from, |peer| !peer.reports.is_empty()).await;
+            let mut reports = self.update(from, |peer| mem::take(&mut peer.reports));
             let incarnation = self.incarnation_of(from);
             reports.retain(|_, (report, _)| report.my_incarnation == incarnation);
             let are_repeats = reports
@@ -93,9 +99,9 @@ impl ShardServer {
             }
             for (window, (report, room)) in reports {
                 relayed.insert(window, progress(&report));
-                if let Some(mailbox) = self.mailbox(window) {
+                if let Some(queue) = self.queues.get(window) {
                     let event = IntakeEvent::Peer(from, IntakeMessage::Report(report), room);
-                    mailbox.intake_driver.send(event).ok();
+                    queue.send(event);
                 }
             }
         }
@@ -107,7 +113,7 @@ impl ShardServer {
         loop {
             let page = self.fetch_grants(from, incarnation, after).await?;
             after = page.next_after;
-            self.adopt_grants(page).await?;
+            self.grantor.adopt(page).await?;
             if after.is_none() {
                 return Some(());
             }
@@ -120,11 +126,10 @@ impl ShardServer {
         incarnation: Incarnation,
         after: Option<Party>,
     ) -> Option<GrantPage> {
-        let host = &self.worker.host;
-        let recovery = &self.intake.grant_recovery;
+        let host = &self.local.process.host;
         // An answer to an earlier question may be older than the report.
         let nonce = host.rng().random();
-        recovery.update(from, |peer| {
+        self.update(from, |peer| {
             peer.nonce = Some(nonce);
             peer.page = None;
         });
@@ -135,57 +140,21 @@ impl ShardServer {
         };
         let mut pause = timing::RETRY;
         while self.incarnation_of(from) == incarnation {
-            self.tell(from, &question);
-            let answered = recovery.until(from, |peer| peer.page.is_some());
+            self.local.tell(from, &question);
+            let answered = self.until(from, |peer| peer.page.is_some());
             if host.timeout(pause, answered).await.is_some() {
-                return recovery.update(from, |peer| peer.page.take());
+                return self.update(from, |peer| peer.page.take());
             }
             pause = timing::BACKOFF_MAX.min(pause * 2);
         }
         None
     }
 
-    /// Syncs those that their parties have signed. `None` if the shard is no longer served here.
-    pub(in crate::shard) async fn adopt_grants(&self, mut page: GrantPage) -> Option<()> {
-        let known = self.intake.known_grants.clone();
-        known.read(|known| {
-            page.grants
-                .retain(|(party, grant)| known.is_news(*party, grant))
-        });
-        if !page.grants.is_empty() {
-            let view = self.worker.view();
-            let scope = self.scope();
-            let verify = move || page.verified(scope, &view.ledger);
-            for (party, grant) in self.worker.host.compute(verify).await {
-                known.add(party, &grant);
-            }
-        }
-        // Even those that were no news may be on their way to the disk.
-        known.sync().await
-    }
-
-    /// Gives the bytes that it has sent.
-    pub(in crate::shard) fn send_grants(
-        &self,
-        to: OperatorId,
-        incarnation: Incarnation,
-        nonce: u64,
-        after: Option<Party>,
-    ) -> usize {
-        if self.incarnation.get() != Some(&incarnation) {
-            return 0;
-        }
-        // A grant that is being made just now may not show the asker's new incarnation.
-        let granting = self.intake.grants.lock();
-        let page = self.intake.known_grants.read(|known| known.page(after));
-        drop(granting);
-        let frame = codec::encode(&Note::Grants { nonce, page });
-        let frame_bytes = frame.len();
-        self.counterparts.send(to, frame);
-        frame_bytes
-    }
-
     fn incarnation_of(&self, peer: OperatorId) -> Incarnation {
-        self.worker.view().ledger.incarnation(self.scope(), peer)
+        self.local
+            .process
+            .view()
+            .ledger
+            .incarnation(self.local.scope(), peer)
     }
 }

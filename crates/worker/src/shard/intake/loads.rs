@@ -3,18 +3,14 @@
 //! All that is submitted here follows from the agreed sets and the certified results. So nothing is
 //! kept on disk, and a process that comes back starts again from its books or from the stored records.
 
-use crate::{
-    Error,
-    shard::{ShardServer, clearing::loads::run_ends},
-    worker::Worker,
-};
+use crate::{error::Error, process::Process, shard::local::LocalShard};
 use bulkhead_host::DiskError;
 use bulkhead_intake::KeptSheet;
-use bulkhead_primitives::{Instant, Shard, Window};
+use bulkhead_primitives::{AuctionId, Instant, Shard, Window};
 use bulkhead_protocol::{
     feed::Report,
     ledger::{Deployment, Entry},
-    load::{CarriedTerms, LoadsPage, LoadsVote, ReportedRow, RoundReport},
+    load::{LoadsPage, LoadsVote, ReportedRow, RoundReport, RunEnd},
     timing,
     view::FeedState,
 };
@@ -26,20 +22,20 @@ const ENTRIES_AT_ONCE: usize = 8;
 
 /// Waits until a round's loads are listed. Gives the moment from which bidders have had
 /// all of the round's auctions, or that of the call if it is later.
-pub async fn until_listed(server: &ShardServer, round: u64) -> Instant {
-    let worker = &server.worker;
-    let called = worker.host.now();
-    let adds_auctions = worker
+pub async fn until_listed(local: &LocalShard, round: u64) -> Instant {
+    let process = &local.process;
+    let called = process.host.now();
+    let adds_auctions = process
         .view
         .find(|view| {
-            let deployment = view.deployment(server.deployment);
+            let deployment = view.deployment(local.deployment);
             let adds_auctions = || has_runs(deployment, round);
             deployment.has_loads_for(round).then(adds_auctions)
         })
         .await;
     // A wait that has added nothing has cost no bidder any time, so it must not move the close.
     if adds_auctions {
-        worker.host.now()
+        process.host.now()
     } else {
         called
     }
@@ -50,48 +46,39 @@ fn has_runs(deployment: &Deployment, round: u64) -> bool {
     loads.is_some_and(|loads| !loads.runs.is_empty())
 }
 
-impl ShardServer {
-    /// Waits until the loads of the window's round are listed, and for ever if it is forgotten.
-    pub async fn carried_terms(&self, window: Window) -> CarriedTerms {
-        let view = &self.worker.view;
-        view.find(|view| view.deployment(self.deployment).carried_terms(window))
-            .await
-    }
-}
-
 /// Reports on round after round, whenever the ledger lacks the report.
-pub async fn report_all(server: Arc<ShardServer>) -> Result<(), Error> {
-    let view = &server.worker.view;
+pub async fn report_all(local: Arc<LocalShard>) -> Result<(), Error> {
+    let view = &local.process.view;
     loop {
         let shard = view
             .find(|view| {
-                let deployment = view.deployment(server.deployment);
-                let shard = server.shard(deployment.window_to_report()?);
+                let deployment = view.deployment(local.deployment);
+                let shard = local.shard(deployment.window_to_report()?);
                 deployment.lacks_report_of(shard).then_some(shard)
             })
             .await;
         // The counterparts may well be done before we are.
-        let done = view.until(|view| !view.deployment(server.deployment).lacks_report_of(shard));
+        let done = view.until(|view| !view.deployment(local.deployment).lacks_report_of(shard));
         tokio::select! {
             biased;
             () = done => {}
-            outcome = submit(&server, shard) => match outcome? {},
+            outcome = submit(&local, shard) => match outcome? {},
         }
     }
 }
 
-async fn submit(server: &ShardServer, shard: Shard) -> Result<Infallible, DiskError> {
-    let worker = &server.worker;
-    let pages = report_on(server, shard).await?;
-    let vote = Entry::LoadsVote(worker.sign(LoadsVote::on(shard, &pages)));
-    submit_until_logged(worker, &[vote], timing::RETRY).await;
+async fn submit(local: &LocalShard, shard: Shard) -> Result<Infallible, DiskError> {
+    let process = &local.process;
+    let pages = report_on(local, shard).await?;
+    let vote = Entry::LoadsVote(process.sign(LoadsVote::on(shard, &pages)));
+    submit_until_logged(process, &[vote], timing::RETRY).await;
     let is_confirmed = |view: &Arc<FeedState>| {
-        view.deployment(server.deployment)
+        view.deployment(local.deployment)
             .has_confirmed_report_of(shard)
     };
-    worker.view.until(is_confirmed).await;
+    process.view.until(is_confirmed).await;
     let pages: Vec<_> = pages.into_iter().map(Entry::LoadsPage).collect();
-    submit_until_logged(worker, &pages, timing::RESEND_MIN).await;
+    submit_until_logged(process, &pages, timing::RESEND_MIN).await;
     pending().await
 }
 
@@ -99,12 +86,12 @@ async fn submit(server: &ShardServer, shard: Shard) -> Result<Infallible, DiskEr
 ///
 /// They are repeated only while the log takes none, and ever more seldom. Otherwise a slow log would
 /// be made slower by the copies, which its nodes pass on to each other.
-async fn submit_until_logged(worker: &Worker, entries: &[Entry], first_pause: Duration) {
+async fn submit_until_logged(process: &Process, entries: &[Entry], first_pause: Duration) {
     let submit_wanted = |entries: &[Entry]| {
-        let view = worker.view();
+        let view = process.view();
         for entry in entries {
             if view.ledger.allows(entry).is_ok() {
-                worker.report(&Report::Submit(entry.clone()));
+                process.report(&Report::Submit(entry.clone()));
             }
         }
     };
@@ -115,8 +102,10 @@ async fn submit_until_logged(worker: &Worker, entries: &[Entry], first_pause: Du
         submitted = end;
         let mut pause = first_pause;
         loop {
-            let logged = worker.view.until(|view| view.ledger.allows(entry).is_err());
-            if worker.host.timeout(pause, logged).await.is_some() {
+            let logged = process
+                .view
+                .until(|view| view.ledger.allows(entry).is_err());
+            if process.host.timeout(pause, logged).await.is_some() {
                 break;
             }
             submit_wanted(&entries[next..end]);
@@ -126,10 +115,10 @@ async fn submit_until_logged(worker: &Worker, entries: &[Entry], first_pause: Du
 }
 
 /// `shard` is in the round's last window.
-async fn report_on(server: &ShardServer, shard: Shard) -> Result<Vec<LoadsPage>, DiskError> {
-    let worker = &server.worker;
+async fn report_on(local: &LocalShard, shard: Shard) -> Result<Vec<LoadsPage>, DiskError> {
+    let process = &local.process;
     // Until the report is in, nothing changes the loads.
-    let deployment = worker.view().deployment(server.deployment).clone();
+    let deployment = process.view().deployment(local.deployment).clone();
     if !deployment.lacks_report_of(shard) {
         return pending().await;
     }
@@ -139,24 +128,30 @@ async fn report_on(server: &ShardServer, shard: Shard) -> Result<Vec<LoadsPage>,
             stage,
             ..shard.window
         };
-        let agreed = server.agreed_sheets(window).await?.into_iter();
+        let agreed = local.agreed_sheets(window).await?.into_iter();
         sheets.extend(agreed.filter(|it| it.summary().postings + it.summary().cancellations > 0));
     }
     let mut report = RoundReport::default();
     // The next round must not list a load that this one has awarded. Without runs it need not wait.
     if has_runs(&deployment, shard.window.round) {
-        report.run_ends = run_ends(server, shard.window).await;
+        report.run_ends = run_ends(local, shard.window).await;
     }
     if sheets.is_empty() && report.run_ends.is_empty() {
         return Ok(Vec::new());
     }
     // The pages fill the log, and every bidder then fetches the new listing.
-    worker.after_delivery(shard.window).await;
+    process.after_delivery(shard.window).await;
     let cut = move || {
         report.rows = rows_of(sheets, &deployment)?;
         Ok(report.pages(shard, &deployment.program_of(shard.window.round).form))
     };
-    worker.host.compute(cut).await
+    process.host.compute(cut).await
+}
+
+/// How the shard's runs of a round have ended. Waits until this window, the round's last, is published.
+async fn run_ends(local: &LocalShard, window: Window) -> Vec<(AuctionId, RunEnd)> {
+    let announcement = local.archive.announcement(window).await;
+    announcement.result_index.results.loads.run_ends.clone()
 }
 
 /// This is heavy work.

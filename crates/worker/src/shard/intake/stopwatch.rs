@@ -1,6 +1,6 @@
 //! Times one window's [waits](crate::Waits).
 
-use crate::{gateway::Submission, shard::ShardServer};
+use crate::{door::Submission, shard::local::LocalShard};
 use bulkhead_host::Task;
 use bulkhead_primitives::{Instant, Party, Window};
 use bulkhead_protocol::{bidder::Reply, sheet::SheetId};
@@ -18,8 +18,8 @@ pub struct Stopwatch {
 }
 
 impl Stopwatch {
-    pub fn arrived(&mut self, server: &ShardServer, batch: &[Submission]) {
-        let now = server.worker.host.now();
+    pub fn arrived(&mut self, local: &LocalShard, batch: &[Submission]) {
+        let now = local.process.host.now();
         if now >= self.next_sample
             && let Some(last) = batch.last()
             && let Some(sheet) = last.sheets.last()
@@ -27,19 +27,19 @@ impl Stopwatch {
             && !self.sheets.contains_key(&last.account.party)
         {
             self.next_sample = now + SAMPLE_PERIOD;
-            let id = sheet.id(server.worker.roster.genesis());
+            let id = sheet.id(local.process.roster.genesis());
             self.sheets.insert(last.account.party, (id, now));
         }
     }
 
-    pub fn replied(&mut self, server: &ShardServer, party: Party, reply: &Reply) {
+    pub fn replied(&mut self, local: &LocalShard, party: Party, reply: &Reply) {
         let Some(&(timed, since)) = self.sheets.get(&party) else {
             return;
         };
         match reply {
             Reply::Receipt(receipt) if receipt.sheets.iter().any(|(_, id)| *id == timed) => {
-                let wait = server.worker.host.now().since(since);
-                server.worker.waits.lock().receipts.add(wait);
+                let wait = local.process.host.now().since(since);
+                local.process.waits.lock().receipts.add(wait);
             }
             Reply::Refused { sheets, .. } if sheets.contains(&timed) => {}
             _ => return,
@@ -48,14 +48,14 @@ impl Stopwatch {
     }
 
     /// If the close moves, the wait begins anew at the next.
-    pub fn closed(&mut self, server: &Arc<ShardServer>, window: Window) {
-        let host = &server.worker.host;
+    pub fn closed(&mut self, local: &Arc<LocalShard>, window: Window) {
+        let host = &local.process.host;
         let since = host.now();
-        let server = server.clone();
+        let local = local.clone();
         self.results = Some(host.spawn(async move {
-            server.archive.published(window).await;
-            let wait = server.worker.host.now().since(since);
-            server.worker.waits.lock().results.add(wait);
+            local.archive.published(window).await;
+            let wait = local.process.host.now().since(since);
+            local.process.waits.lock().results.add(wait);
         }));
     }
 }

@@ -3,14 +3,14 @@
 //! Records are left out, since there may be very many. The `record_reader` checks those.
 
 use crate::{
-    Error,
+    error::Error,
     shard::{
+        incarnation::{forget_history, history_named},
         intake::grant_journal::grants_named,
-        records::archive::shard_named,
-        seat::incarnation::{forget_history, history_named},
     },
 };
 use bulkhead_host::{Condition, Host};
+use bulkhead_records::archive::shard_named;
 
 /// Makes a stopped worker's disk count as old in every shard. Its sheets and records stay.
 pub async fn mark_as_old(host: &Host) -> Result<(), Error> {

@@ -20,23 +20,22 @@
 //! These are the journals of intake and of grants. The records of published windows go by `record_handover`.
 
 use crate::{
-    Error,
+    error::Error,
+    process::Process,
     shard::{
-        ShardServer,
+        incarnation::{DiskEvidence, DiskHistory, DiskHistoryJournal, Gap, IncarnationId},
         intake::{
-            driver::{self, IntakeEvent, Records},
+            driver::{self, Records},
             grant_journal::GrantJournal,
+            grantor::Grantor,
+            queues::{IntakeEvent, Queue},
+            role::IntakeRole,
         },
-        records::archive::{intake_journal, shard_named},
-        seat::{
-            incarnation::{DiskEvidence, DiskHistory, DiskHistoryJournal, Gap, IncarnationId},
-            mirror::spare::Mirror,
-            record_handover,
-        },
-        window::Mailbox,
+        local::LocalShard,
+        mirror::spare::Mirror,
+        seat::{record_handover, succession::Succession},
     },
     wire::{Greeting, SIBLING_LIMITS},
-    worker::Worker,
 };
 use bulkhead_host::{DiskError, Host, Link};
 use bulkhead_intake::Estate;
@@ -48,8 +47,12 @@ use bulkhead_protocol::{
     timing,
     versions::{GrantPage, HighestGrants},
 };
-use bulkhead_records::handover::receive;
+use bulkhead_records::{
+    archive::{intake_journal, shard_named},
+    handover::receive,
+};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -119,7 +122,7 @@ type Estates = BTreeMap<Window, Estate>;
 
 /// How far a new owner has got.
 #[derive(Default)]
-pub enum Handover {
+enum Handover {
     /// Its incarnation has not begun, or it has the journals and will need them again if it
     /// restarts before it is whole.
     #[default]
@@ -129,7 +132,7 @@ pub enum Handover {
 }
 
 /// The disks of the incarnations after `wanted`.
-pub struct Chain {
+struct Chain {
     wanted: IncarnationId,
     own: DiskHistory,
     /// The earliest incarnation for which the chain draws on our own disk.
@@ -141,32 +144,32 @@ pub struct Chain {
 
 /// Offers what this disk has of a shard, until its new home needs nothing.
 pub async fn bequeath(
-    worker: Arc<Worker>,
+    process: Arc<Process>,
     deployment: DeploymentId,
     index: u16,
 ) -> Result<(), Error> {
-    worker.host.sleep(PAUSE).await;
-    let Some(mark) = DiskHistoryJournal::left_behind(&worker, deployment, index).await? else {
+    process.host.sleep(PAUSE).await;
+    let Some(mark) = DiskHistoryJournal::left_behind(&process, deployment, index).await? else {
         return Ok(());
     };
-    let journals = offer_journals(worker.clone(), deployment, index, mark);
-    let records = record_handover::offer(&worker, deployment, index);
+    let journals = offer_journals(process.clone(), deployment, index, mark);
+    let records = record_handover::offer(&process, deployment, index);
     futures::future::try_join(journals, records).await?;
     Ok(())
 }
 
 async fn offer_journals(
-    worker: Arc<Worker>,
+    process: Arc<Process>,
     deployment: DeploymentId,
     index: u16,
     mark: DiskHistoryJournal,
 ) -> Result<(), Error> {
     loop {
-        let calling = call(&worker, deployment, index);
-        let link = worker.host.timeout(timing::STEP_TIMEOUT, calling).await;
+        let calling = call(&process, deployment, index);
+        let link = process.host.timeout(timing::STEP_TIMEOUT, calling).await;
         if let Some(link) = link.flatten() {
             let bequest = Bequest {
-                worker: &worker,
+                process: &process,
                 deployment,
                 index,
                 history: &mark.history,
@@ -178,28 +181,33 @@ async fn offer_journals(
                 return Ok(());
             }
         }
-        worker.host.sleep(PAUSE).await;
+        process.host.sleep(PAUSE).await;
     }
 }
 
-async fn call(worker: &Worker, deployment: DeploymentId, index: u16) -> Option<Link> {
-    let new_owner = worker
+async fn call(process: &Process, deployment: DeploymentId, index: u16) -> Option<Link> {
+    let new_owner = process
         .view()
-        .route(worker.me, deployment, index)?
+        .route(process.me, deployment, index)?
         .to_owned();
-    let link = worker
+    let link = process
         .host
-        .connect(&new_owner, &worker.key, worker.key.public(), SIBLING_LIMITS)
+        .connect(
+            &new_owner,
+            &process.key,
+            process.key.public(),
+            SIBLING_LIMITS,
+        )
         .await
         .ok()?;
     link.sender
-        .send(Greeting::Bequest { deployment, index }.frame(&worker.roster));
+        .send(Greeting::Bequest { deployment, index }.frame(&process.roster));
     Some(link)
 }
 
 /// The old worker's side of one link.
 struct Bequest<'a> {
-    worker: &'a Worker,
+    process: &'a Process,
     deployment: DeploymentId,
     index: u16,
     history: &'a DiskHistory,
@@ -214,7 +222,7 @@ impl Bequest<'_> {
     async fn answer(mut self, mut link: Link) -> Result<ControlFlow<()>, DiskError> {
         let mut answered = None;
         loop {
-            let question = match receive(&self.worker.host, &mut link).await {
+            let question = match receive(&self.process.host, &mut link).await {
                 Some(Need::Part(question)) => question,
                 Some(Need::Nothing) => return Ok(ControlFlow::Break(())),
                 Some(Need::Unknown) | None => return Ok(ControlFlow::Continue(())),
@@ -234,7 +242,7 @@ impl Bequest<'_> {
                     let is_current = self.is_current(question.incarnation).await?;
                     // The new owner would take a disk that is known to be old for one that may be
                     // current. It must rebuild from its peers.
-                    if !is_current && self.worker.host.is_disk_refuted() {
+                    if !is_current && self.process.host.is_disk_refuted() {
                         return Ok(ControlFlow::Break(()));
                     }
                     Content::Standing(Standing { gap, is_current })
@@ -249,7 +257,7 @@ impl Bequest<'_> {
         self.latest.take_if(|(latest, _)| *latest != window);
         if self.latest.is_none() && self.windows_on_disk().await?.contains(&window) {
             let shard = window.shard(self.index);
-            let (_, records) = driver::open_journal(self.worker, shard).await?;
+            let (_, records) = driver::open_journal(self.process, shard).await?;
             self.opened.insert(window);
             self.latest = Some((window, records));
         }
@@ -263,7 +271,7 @@ impl Bequest<'_> {
         match &mut self.grants {
             Some(grants) => Ok(grants),
             unread => {
-                let host = &self.worker.host;
+                let host = &self.process.host;
                 let journal = GrantJournal::open(host, self.deployment, self.index).await?;
                 Ok(unread.insert(journal.saved().clone()))
             }
@@ -275,17 +283,17 @@ impl Bequest<'_> {
         for window in self.windows_on_disk().await? {
             if self.opened.insert(window) {
                 let name = intake_journal(window.shard(self.index));
-                self.worker.host.replay_journal(&name, drop).await?;
+                self.process.host.replay_journal(&name, drop).await?;
             }
         }
-        let evidence = DiskEvidence::of(self.worker, self.deployment, self.index);
+        let evidence = DiskEvidence::of(self.process, self.deployment, self.index);
         let run = self.history.run_of(incarnation);
         Ok(run.is_some_and(|run| evidence.covers(run)))
     }
 
     async fn windows_on_disk(&self) -> Result<BTreeSet<Window>, DiskError> {
         let mut windows = BTreeSet::new();
-        for journal in self.worker.host.journals().await? {
+        for journal in self.process.host.journals().await? {
             if let Some(shard) = shard_named(&journal, "intake")
                 && shard.window.deployment == self.deployment
                 && shard.index == self.index
@@ -310,7 +318,7 @@ impl Heir<'_> {
     async fn read_journal(
         &mut self,
         window: Window,
-        mailbox: &Mailbox,
+        queue: &Queue,
         estates: &mut Estates,
     ) -> Option<()> {
         let mut estate = Estate::default();
@@ -324,10 +332,7 @@ impl Heir<'_> {
                 return Some(());
             }
             start += records.len() as u64;
-            match self
-                .keeping_alive(read_more(mailbox, estate, records))
-                .await
-            {
+            match self.keeping_alive(read_more(queue, estate, records)).await {
                 Ok(read) => estate = read,
                 // An intake that has stopped rebuilding never starts again.
                 Err(_) => return Some(()),
@@ -335,14 +340,14 @@ impl Heir<'_> {
         }
     }
 
-    async fn read_grants(&mut self, server: &ShardServer) -> Option<()> {
+    async fn read_grants(&mut self, grantor: &Grantor) -> Option<()> {
         let mut after = None;
         loop {
             let Content::Grants(page) = self.ask(Part::Grants { after }).await? else {
                 return None;
             };
             after = page.next_after;
-            self.keeping_alive(server.adopt_grants(page)).await?;
+            self.keeping_alive(grantor.adopt(page)).await?;
             if after.is_none() {
                 return Some(());
             }
@@ -390,15 +395,15 @@ impl Heir<'_> {
     }
 }
 
-fn read_more(mailbox: &Mailbox, estate: Estate, records: Vec<Bytes>) -> oneshot::Receiver<Estate> {
+fn read_more(queue: &Queue, estate: Estate, records: Vec<Bytes>) -> oneshot::Receiver<Estate> {
     let (back, read) = oneshot::channel();
     let event = IntakeEvent::ReadEstate(Box::new(estate), records, back);
-    mailbox.intake_driver.send(event).ok();
+    queue.send(event);
     read
 }
 
 /// `None` if the intake needs no more.
-async fn read_estate(mailbox: &Mailbox, journal: Records) -> Result<Option<Estate>, DiskError> {
+async fn read_estate(queue: &Queue, journal: Records) -> Result<Option<Estate>, DiskError> {
     let mut estate = Estate::default();
     let mut start = 0;
     loop {
@@ -408,16 +413,38 @@ async fn read_estate(mailbox: &Mailbox, journal: Records) -> Result<Option<Estat
             return Ok(Some(estate));
         }
         start += records.len();
-        let Ok(read) = read_more(mailbox, estate, records).await else {
+        let Ok(read) = read_more(queue, estate, records).await else {
             return Ok(None);
         };
         estate = read;
     }
 }
 
-impl ShardServer {
+/// The new owner's side of all its siblings' offers.
+pub struct Inheritance {
+    local: Arc<LocalShard>,
+    intake: Arc<IntakeRole>,
+    succession: Arc<Succession>,
+    handover: Mutex<Handover>,
+}
+
+impl Inheritance {
+    pub fn new(intake: Arc<IntakeRole>, succession: Arc<Succession>) -> Self {
+        Self {
+            local: intake.local.clone(),
+            intake,
+            succession,
+            handover: Mutex::default(),
+        }
+    }
+
+    /// This disk is whole.
+    pub fn need_nothing(&self) {
+        *self.handover.lock() = Handover::Needless;
+    }
+
     /// An incarnation has begun on a disk with this history.
-    pub(in crate::shard) fn await_disks(&self, own: &DiskHistory, incarnation: IncarnationId) {
+    pub fn await_disks(&self, own: &DiskHistory, incarnation: IncarnationId) {
         *self.handover.lock() = match own.gap() {
             Gap::Nothing => Handover::Needless,
             Gap::UpTo(wanted) => Handover::Gathering(Chain {
@@ -442,13 +469,13 @@ impl ShardServer {
             Err(need) => {
                 link.sender.send(codec::encode(&need));
                 // Closing the link first could cut that short.
-                receive::<Answer>(&self.worker.host, &mut link).await;
+                receive::<Answer>(&self.local.process.host, &mut link).await;
                 return None;
             }
         };
         link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
         let mut heir = Heir {
-            host: &self.worker.host,
+            host: &self.local.process.host,
             link,
             question: Question {
                 incarnation,
@@ -458,10 +485,10 @@ impl ShardServer {
         };
         // A window that opens later than these was never open to an earlier incarnation.
         let mut estates = Estates::new();
-        for (window, mailbox) in self.live.read(Clone::clone) {
-            heir.read_journal(window, &mailbox, &mut estates).await?;
+        for (window, queue) in self.intake.queues.all() {
+            heir.read_journal(window, &queue, &mut estates).await?;
         }
-        heir.read_grants(self).await?;
+        heir.read_grants(&self.intake.grantor).await?;
         let Content::Standing(standing) = heir.ask(Part::Standing).await? else {
             return None;
         };
@@ -469,18 +496,17 @@ impl ShardServer {
     }
 
     /// Goes on from the mirror that we kept as a spare, as from a whole disk that is current.
-    pub(in crate::shard) async fn inherit_mirror(
+    pub async fn inherit_mirror(
         self: Arc<Self>,
         name: MirrorName,
         mirror: Mirror,
         incarnation: Incarnation,
     ) -> Result<(), Error> {
-        if !self
-            .worker
-            .view()
-            .ledger
-            .may_go_on_from(self.worker.me, name, incarnation)
-        {
+        if !self.local.process.view().ledger.may_go_on_from(
+            self.local.process.me,
+            name,
+            incarnation,
+        ) {
             return Ok(());
         }
         let wanted = match &*self.handover.lock() {
@@ -489,13 +515,13 @@ impl ShardServer {
         };
         let mut estates = Estates::new();
         for (window, (spool, records)) in mirror.journals {
-            if let Some(mailbox) = self.mailbox(window)
-                && let Some(estate) = read_estate(&mailbox, Records::new(spool, records)).await?
+            if let Some(queue) = self.intake.queues.get(window)
+                && let Some(estate) = read_estate(&queue, Records::new(spool, records)).await?
             {
                 estates.insert(window, estate);
             }
         }
-        let known_grants = &self.intake.known_grants;
+        let known_grants = &self.intake.grantor.known;
         for (party, grant) in mirror.grants.iter() {
             known_grants.add(party, grant);
         }
@@ -524,22 +550,19 @@ impl ShardServer {
         let current_if_own_run = own_run.filter(|_| chain.are_current);
         tracing::info!(
             path = "shard-inherited",
-            deployment = self.deployment,
-            index = self.index,
+            deployment = self.local.deployment,
+            index = self.local.index,
             disks = estates.len(),
             "took over the journals of earlier incarnations"
         );
         self.succession.set_handed_over();
         // Where a sibling has no journal it promised nothing, or the window is published.
-        for (window, mailbox) in self.live.read(Clone::clone) {
+        for (window, queue) in self.intake.queues.all() {
             let of_window = estates
                 .iter_mut()
                 .filter_map(|of_disk| of_disk.remove(&window))
                 .collect();
-            mailbox
-                .intake_driver
-                .send(IntakeEvent::Inherit(of_window, current_if_own_run))
-                .ok();
+            queue.send(IntakeEvent::Inherit(of_window, current_if_own_run));
         }
         Some(())
     }

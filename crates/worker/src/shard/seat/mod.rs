@@ -2,7 +2,5 @@
 
 pub mod disk_check;
 pub mod handover;
-pub mod incarnation;
-pub mod mirror;
 pub mod record_handover;
 pub mod succession;

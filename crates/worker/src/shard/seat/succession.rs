@@ -14,7 +14,7 @@
 //!
 //! Recovery asks for the same, but it also ends once the log has fixed the window.
 
-use crate::{shard::ShardServer, wire::Note};
+use crate::{shard::local::LocalShard, wire::Note};
 use bulkhead_host::Latest;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{incarnation::Incarnation, timing};
@@ -41,21 +41,20 @@ impl Succession {
     pub fn set_handed_over(&self) {
         self.0.update(|state| state.is_handed_over = true);
     }
-}
 
-impl ShardServer {
-    pub(in crate::shard) async fn await_succession(&self, incarnation: Incarnation) {
-        let worker = &self.worker;
-        let committee = worker.roster.committee();
-        let view = worker.view();
+    /// Waits until this incarnation may grant versions.
+    pub async fn wait(&self, local: &LocalShard, incarnation: Incarnation) {
+        let process = &local.process;
+        let committee = process.roster.committee();
+        let view = process.view();
         let survivors = view
             .ledger
-            .survivors_for(self.scope(), worker.me, incarnation)
+            .survivors_for(local.scope(), process.me, incarnation)
             .cloned();
         drop(view);
         let is_safe = |state: &State| {
             let has_seen = |peer: &OperatorId| state.seen_by.get(peer) >= Some(&incarnation);
-            let informed = committee.peers(worker.me).filter(has_seen);
+            let informed = committee.peers(process.me).filter(has_seen);
             state.is_handed_over
                 || informed.count() >= committee.quorum()
                 || survivors
@@ -63,11 +62,11 @@ impl ShardServer {
                     .is_some_and(|all| all.iter().all(has_seen))
         };
         loop {
-            for peer in committee.peers(worker.me) {
-                self.tell(peer, &Note::WantMyIncarnation);
+            for peer in committee.peers(process.me) {
+                local.tell(peer, &Note::WantMyIncarnation);
             }
-            let safe = self.succession.0.until(is_safe);
-            let outcome = worker.host.timeout(timing::INTAKE_TICK, safe).await;
+            let safe = self.0.until(is_safe);
+            let outcome = process.host.timeout(timing::INTAKE_TICK, safe).await;
             if outcome.is_some() {
                 return;
             }

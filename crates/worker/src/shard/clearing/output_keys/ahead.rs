@@ -8,14 +8,11 @@
 
 use super::OutputKeys;
 use crate::{
-    shard::{
-        clearing::gathering_pause,
-        window::{Lifecycle, WindowTask},
-    },
-    view::FeedState,
+    shard::{clearing::live_window::LiveWindow, mailbox::Lifecycle},
     wire::{PassedKeys, SiblingMessage},
 };
 use bulkhead_primitives::Party;
+use bulkhead_protocol::view::FeedState;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
@@ -40,16 +37,16 @@ struct Seen {
     pairs: BTreeSet<(Party, u16)>,
 }
 
-pub async fn derive_ahead(live: WindowTask, keys: Arc<OutputKeys>) -> Infallible {
-    let WindowTask {
-        server,
+pub async fn derive_ahead(live: LiveWindow, keys: Arc<OutputKeys>) -> Infallible {
+    let LiveWindow {
+        local,
         window,
         mailbox,
         ..
     } = &live;
-    let worker = &server.worker;
+    let process = &local.process;
     let mut seen = Seen::default();
-    let mut previous = server.previous(*window);
+    let mut previous = local.previous(*window);
     loop {
         let has_new_auctions = |view: &Arc<FeedState>| {
             let deployment = view.deployment(window.deployment);
@@ -58,16 +55,16 @@ pub async fn derive_ahead(live: WindowTask, keys: Arc<OutputKeys>) -> Infallible
         tokio::select! {
             biased;
             () = mailbox.sheets.until(|sheets| sheets.len() > seen.sheets) => {}
-            () = worker.view.until(has_new_auctions) => {}
+            () = process.view.until(has_new_auctions) => {}
         }
-        worker.host.sleep(gathering_pause(&live)).await;
+        process.host.sleep(live.gathering_pause()).await;
         let wanted = Vec::from_iter(seen.take_news(&live));
         for some in wanted.chunks(PARTIES_A_FRAME) {
             // After the close only the real recipients are worth the time.
             mailbox.until(|it| !Lifecycle::is_closed(it)).await;
-            let open = worker.view().deployment(window.deployment).first_open();
+            let open = process.view().deployment(window.deployment).first_open();
             if let Some(previous) = previous.take_if(|previous| *previous < open) {
-                worker.after_delivery(previous).await;
+                process.after_delivery(previous).await;
             }
             derive_and_pass(&live, &keys, some).await;
         }
@@ -75,9 +72,9 @@ pub async fn derive_ahead(live: WindowTask, keys: Arc<OutputKeys>) -> Infallible
 }
 
 impl Seen {
-    fn take_news(&mut self, live: &WindowTask) -> Wanted {
-        let server = &live.server;
-        let sharding = server.sharding(live.window);
+    fn take_news(&mut self, live: &LiveWindow) -> Wanted {
+        let local = &live.local;
+        let sharding = local.sharding(live.window);
         let mut wanted = Wanted::new();
         let mut want = |party, clearing| {
             wanted.entry(party).or_default().insert(clearing);
@@ -94,14 +91,14 @@ impl Seen {
             }
         }
         let program = &live.rule.program;
-        let view = server.worker.view();
-        let deployment = view.deployment(server.deployment);
+        let view = local.process.view();
+        let deployment = view.deployment(local.deployment);
         let routing = deployment.routing(live.window.round);
         let listing = deployment.auctions(live.window.round);
         for (auction, parameters) in (0..).zip(listing).skip(self.auctions) {
             self.auctions += 1;
             for party in program.form.parties(parameters) {
-                if sharding.intake_shard(party).index() == server.index
+                if sharding.intake_shard(party).index() == local.index
                     && let Some(clearing) =
                         routing.as_ref().and_then(|it| it.clearing_shard(auction))
                 {
@@ -114,15 +111,15 @@ impl Seen {
 }
 
 async fn derive_and_pass(
-    live: &WindowTask,
+    live: &LiveWindow,
     keys: &Arc<OutputKeys>,
     wanted: &[(Party, BTreeSet<u16>)],
 ) {
-    let worker = &live.server.worker;
+    let process = &live.local.process;
     let window = live.window;
     let mut readers = Vec::new();
     // A view holds the seeds of every epoch, which must go when they are erased. So none is kept.
-    worker.view.read(|view| {
+    process.view.read(|view| {
         let deployment = view.deployment(window.deployment);
         for (party, shards) in wanted {
             let key = deployment.reading_key(*party, window);
@@ -139,14 +136,14 @@ async fn derive_and_pass(
                 keys.of(reader);
             }
         };
-        worker.host.compute(derive).await;
+        process.host.compute(derive).await;
     }
 
     let mut by_shard = BTreeMap::<u16, Vec<_>>::new();
     for (reader, shards) in readers {
         for &index in shards {
             // The shards of one worker share their keys.
-            if worker.server(window.deployment, index).is_none()
+            if (live.role.neighbours)(index).is_none()
                 && let Some(held) = keys.of(&reader)
             {
                 by_shard
@@ -158,12 +155,12 @@ async fn derive_and_pass(
     }
     for (index, held) in by_shard {
         let passed = PassedKeys {
-            genesis: *worker.view().ledger.roster().genesis(),
+            genesis: *process.view().ledger.roster().genesis(),
             deployment: window.deployment,
             epoch: keys.seeds.epoch(),
             held,
         };
         let mail = (window.shard(index), SiblingMessage::OutputKeys(passed));
-        worker.sibling_mail.update(|waiting| waiting.push(mail));
+        process.sibling_mail.update(|waiting| waiting.push(mail));
     }
 }

@@ -11,8 +11,7 @@ use super::{
     rescue,
 };
 use crate::{
-    shard::window::WindowTask,
-    view::FeedState,
+    shard::clearing::live_window::LiveWindow,
     wire::{Greeting, Manifest, SIBLING_LIMITS, StreamId, Streamed},
 };
 use bulkhead_host::{Dial, Event, Spool};
@@ -20,6 +19,7 @@ use bulkhead_primitives::{Shard, codec};
 use bulkhead_protocol::{
     incarnation::{Incarnation, Scope},
     timing,
+    view::FeedState,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,15 +31,15 @@ const RESCUES_AT_ONCE: usize = 4;
 
 /// Passes on each page once, and returns a manifest for each intake shard. By then all of their
 /// pages are in the channel.
-pub async fn gather(live: WindowTask, pages: mpsc::UnboundedSender<Page>) -> Vec<Manifest> {
+pub async fn gather(live: LiveWindow, pages: mpsc::UnboundedSender<Page>) -> Vec<Manifest> {
     let inflow = Inflow {
         live: &live,
         pages,
-        spool: live.server.worker.spool(),
+        spool: live.local.process.spool(),
         rescues: Semaphore::new(RESCUES_AT_ONCE),
     };
     let mut gathering = FuturesUnordered::new();
-    for intake in live.server.sharding(live.window).shards_of(live.window) {
+    for intake in live.local.sharding(live.window).shards_of(live.window) {
         gathering.push(inflow.gather(intake));
     }
     let mut manifests = Vec::new();
@@ -50,7 +50,7 @@ pub async fn gather(live: WindowTask, pages: mpsc::UnboundedSender<Page>) -> Vec
 }
 
 struct Inflow<'a> {
-    live: &'a WindowTask,
+    live: &'a LiveWindow,
     pages: mpsc::UnboundedSender<Page>,
     spool: Spool,
     rescues: Semaphore,
@@ -58,8 +58,8 @@ struct Inflow<'a> {
 
 impl Inflow<'_> {
     async fn gather(&self, intake: Shard) -> Manifest {
-        if intake.index == self.live.server.index
-            && let Some(reader) = self.live.mailbox.outbox.reader(intake.index)
+        if intake.index == self.live.local.index
+            && let Some(reader) = self.live.workspace.outbox.reader(intake.index)
         {
             return self.read_here(reader, &mut Progress::default()).await;
         }
@@ -88,18 +88,18 @@ impl Inflow<'_> {
 
     /// The stream of an intake shard that this worker serves too, if its window has begun.
     fn reader_here(&self, intake: Shard) -> Option<Reader> {
-        let server = &self.live.server;
-        let other = server.worker.server(server.deployment, intake.index)?;
-        other.mailbox(intake.window)?.outbox.reader(server.index)
+        let other = (self.live.role.neighbours)(intake.index)?;
+        let workspace = other.workspace(intake.window)?;
+        workspace.outbox.reader(self.live.local.index)
     }
 
     async fn follow_sibling(&self, intake: Shard) -> Manifest {
-        let worker = &self.live.server.worker;
+        let process = &self.live.local.process;
         self.until_next_to_clear().await;
         let mut progress = Progress::default();
         loop {
-            let source = worker.view.find(|view| self.source(view, intake)).await;
-            let has_changed = worker
+            let source = process.view.find(|view| self.source(view, intake)).await;
+            let has_changed = process
                 .view
                 .until(|view| self.source(view, intake).as_ref() != Some(&source));
             tokio::select! {
@@ -113,15 +113,15 @@ impl Inflow<'_> {
     /// A window opens at the moment when an earlier one is agreed. A handshake with every sibling
     /// just then would delay that one's results.
     async fn until_next_to_clear(&self) {
-        let WindowTask {
-            server,
+        let LiveWindow {
+            local,
             window,
             mailbox,
             ..
         } = self.live;
         tokio::select! {
             biased;
-            () = server.live.until(|live| live.keys().next() == Some(window)) => {}
+            () = local.live.until(|live| live.keys().next() == Some(window)) => {}
             () = mailbox.until(|lifecycle| lifecycle.is_closed()) => {}
         }
     }
@@ -129,7 +129,7 @@ impl Inflow<'_> {
     /// Where our operator serves the shard, and in which incarnation. A link to a machine that has
     /// lost power looks alive for a long time, so we dial anew when either changes.
     fn source(&self, view: &FeedState, intake: Shard) -> Option<(String, Incarnation)> {
-        let me = self.live.server.worker.me;
+        let me = self.live.local.process.me;
         let deployment = intake.window.deployment;
         let index = intake.index;
         let address = view.route(me, deployment, index)?;
@@ -143,8 +143,8 @@ impl Inflow<'_> {
         address: &str,
         progress: &mut Progress,
     ) -> Manifest {
-        let worker = &self.live.server.worker;
-        if address == worker.config.address
+        let process = &self.live.local.process;
+        if address == process.config.address
             && let Some(reader) = self.reader_here(intake)
         {
             return self.read_here(reader, progress).await;
@@ -152,21 +152,21 @@ impl Inflow<'_> {
         let greeting = |first_page| {
             codec::encode(&Greeting::Stream {
                 intake,
-                clearing: self.live.server.index,
+                clearing: self.live.local.index,
                 first_page,
             })
         };
-        let (sender, mut events) = worker.host.dial(Dial {
+        let (sender, mut events) = process.host.dial(Dial {
             address: address.into(),
-            key: worker.key.clone(),
-            peer: worker.key.public().clone(),
+            key: process.key.clone(),
+            peer: process.key.public().clone(),
             limits: SIBLING_LIMITS,
             greeting: Some(greeting(0)),
         });
         loop {
             let is_overdue = async {
                 self.until_agreed().await;
-                worker.host.sleep(timing::RETRY).await;
+                process.host.sleep(timing::RETRY).await;
             };
             let event = tokio::select! {
                 biased;
@@ -205,16 +205,16 @@ impl Inflow<'_> {
     }
 
     async fn rescue(&self, intake: Shard) -> Manifest {
-        let server = &self.live.server;
-        let worker = &server.worker;
+        let local = &self.live.local;
+        let process = &local.process;
         self.until_agreed().await;
-        worker.host.sleep(timing::MANIFEST_WAIT).await;
+        process.host.sleep(timing::MANIFEST_WAIT).await;
         let _turn = self.rescues.acquire().await;
 
-        let pages = rescue::fetch(server, intake, &self.spool).await;
-        tracing::info!(path = "fragments-rescued", %intake, clearing = server.index, "went on without a sibling's stream");
+        let pages = rescue::fetch(local, intake, &self.spool).await;
+        tracing::info!(path = "fragments-rescued", %intake, clearing = local.index, "went on without a sibling's stream");
         let manifest = Manifest {
-            stream: StreamId::random(&worker.host),
+            stream: StreamId::random(&process.host),
             pages: pages.len() as u32,
             left_out: Vec::new(),
         };

@@ -1,11 +1,11 @@
 //! The intake's side of the shuffle: one stream of pages for each clearing shard.
 
 use crate::{
-    Error,
+    error::Error,
     shard::{
-        ShardServer,
-        clearing::gathering_pause,
-        window::{Lifecycle, WindowTask},
+        clearing::pace::gathering_pause,
+        local::LocalShard,
+        mailbox::{Lifecycle, Mailbox},
     },
     wire::{Greeting, Manifest, StreamId, Streamed},
 };
@@ -264,25 +264,27 @@ impl Splitter {
 
 /// Fills the window's outbox with the intake's sheets as they come, and ends its streams once the
 /// log has agreed which of them count.
-pub async fn fill(live: WindowTask) -> Result<(), Error> {
-    let WindowTask {
-        server, mailbox, ..
-    } = &live;
+pub async fn fill(
+    local: &LocalShard,
+    window: Window,
+    mailbox: &Mailbox,
+    outbox: &Outbox,
+) -> Result<(), Error> {
     // No bid names a load's run before the round is listed, so little waits.
-    let carried = server.carried_terms(live.window).await;
+    let carried = local.carried_terms(window).await;
     let mut splitter = Splitter::new(
-        server.sharding(live.window).count(),
+        local.sharding(window).count(),
         carried,
-        server.worker.spool(),
+        local.process.spool(),
     );
     let mut is_closed = false;
     loop {
-        let pause = gathering_pause(&live);
+        let pause = gathering_pause(&local.process, window);
         if !pause.is_zero() {
             tokio::select! {
                 biased;
                 () = mailbox.until(Lifecycle::is_closed) => {}
-                () = server.worker.host.sleep(pause) => {}
+                () = local.process.host.sleep(pause) => {}
             }
         }
         let taken = splitter.sheets as usize;
@@ -296,23 +298,23 @@ pub async fn fill(live: WindowTask) -> Result<(), Error> {
         // The set is read first. The intake hands it over last, so we then have all of its sheets.
         let agreed = mailbox.read(|lifecycle| lifecycle.agreed_set().cloned());
         let sheets = mailbox.sheets.read(|sheets| sheets[taken..].to_vec());
-        let (deployment, routing) = routing_of(server, live.window).await;
+        let (deployment, routing) = routing_of(local, window).await;
         for sheet in sheets {
             splitter.add(&sheet, &routing)?;
         }
         let left_out = agreed.map(|agreed| left_out(&agreed, splitter.sheets, &deployment));
         let left_out = left_out.transpose()?;
         if let Some(left_out) = &left_out {
-            splitter.add_overdrawn(left_out, &deployment, live.window.round);
+            splitter.add_overdrawn(left_out, &deployment, window.round);
         }
         // From the close on nothing is held back, so that it travels while the log agrees.
         if is_closed || left_out.is_some() {
-            mailbox.outbox.publish(splitter.take_all());
+            outbox.publish(splitter.take_all());
         } else {
-            mailbox.outbox.publish(splitter.take_most(server.index));
+            outbox.publish(splitter.take_most(local.index));
         }
         if let Some(left_out) = left_out {
-            for stream in &mailbox.outbox.streams {
+            for stream in &outbox.streams {
                 stream.update(|stream| stream.left_out = Some(left_out.clone()));
             }
             return Ok(());
@@ -321,12 +323,12 @@ pub async fn fill(live: WindowTask) -> Result<(), Error> {
 }
 
 /// Waits for ever if the window is forgotten. Nobody clears it then.
-pub async fn routing_of(server: &ShardServer, window: Window) -> (Deployment, Routing) {
-    server
-        .worker
+pub async fn routing_of(local: &LocalShard, window: Window) -> (Deployment, Routing) {
+    local
+        .process
         .view
         .find(|view| {
-            let deployment = view.deployment(server.deployment);
+            let deployment = view.deployment(local.deployment);
             let routing = deployment.routing(window.round)?;
             Some((deployment.clone(), routing))
         })

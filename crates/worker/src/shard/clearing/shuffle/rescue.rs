@@ -13,14 +13,15 @@
 
 use super::outbox::{Splitter, routing_of};
 use crate::{
-    Error,
-    gateway::TokenBucket,
-    shard::ShardServer,
+    error::Error,
+    shard::local::LocalShard,
     wire::{CARRY_LIMITS, Greeting, RescueRequest},
 };
-use bulkhead_host::{DiskError, Fetch, Fetcher, Latest, Link, Overlap, Spool, Spooled};
+use bulkhead_host::{
+    DiskError, Fetch, Fetcher, Latest, Link, Overlap, Spool, Spooled, TokenBucket,
+};
 use bulkhead_intake::KeptSheet;
-use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
+use bulkhead_primitives::{Digest, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{ledger::Deployment, load::CarriedTerms, shards::Routing, timing};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -43,13 +44,13 @@ fn page_digest(page: &[u8]) -> Digest {
 }
 
 /// The pages of an intake shard's agreed set that are for our shard, however long that takes.
-pub async fn fetch(server: &ShardServer, intake: Shard, spool: &Spool) -> Vec<Spooled> {
-    let (digests, sources) = agreed_digests(server, intake).await;
+pub async fn fetch(local: &LocalShard, intake: Shard, spool: &Spool) -> Vec<Spooled> {
+    let (digests, sources) = agreed_digests(local, intake).await;
     if digests.is_empty() {
         return Vec::new();
     }
     let download = Download {
-        server,
+        local,
         intake,
         spool,
         sources,
@@ -57,25 +58,25 @@ pub async fn fetch(server: &ShardServer, intake: Shard, spool: &Spool) -> Vec<Sp
         missing: Mutex::new(digests.into_iter().collect()),
         pages: Mutex::default(),
     };
-    Fetcher::new(&server.worker.host, &download).run().await
+    Fetcher::new(&local.process.host, &download).run().await
 }
 
 async fn ask(
-    server: &ShardServer,
+    local: &LocalShard,
     operator: OperatorId,
     intake: Shard,
     request: RescueRequest,
 ) -> Option<Link> {
-    let worker = &server.worker;
-    let host = &worker.host;
-    let view = worker.view();
-    let address = view.route(operator, server.deployment, intake.index)?;
-    let peer = worker.roster.key(operator)?;
-    let connecting = host.connect(address, &worker.key, peer, CARRY_LIMITS);
+    let process = &local.process;
+    let host = &process.host;
+    let view = process.view();
+    let address = view.route(operator, local.deployment, intake.index)?;
+    let peer = process.roster.key(operator)?;
+    let connecting = host.connect(address, &process.key, peer, CARRY_LIMITS);
     let link = host.timeout(timing::STEP_TIMEOUT, connecting).await?.ok()?;
     link.sender.send(codec::encode(&Greeting::Rescue {
         intake,
-        clearing: server.index,
+        clearing: local.index,
         request,
     }));
     Some(link)
@@ -83,11 +84,11 @@ async fn ask(
 
 /// The digests that t + 1 operators give, and the operators to ask for the pages: first those, the
 /// quickest ahead.
-async fn agreed_digests(server: &ShardServer, intake: Shard) -> (Vec<Digest>, Vec<OperatorId>) {
-    let committee = server.worker.roster.committee();
+async fn agreed_digests(local: &LocalShard, intake: Shard) -> (Vec<Digest>, Vec<OperatorId>) {
+    let committee = local.process.roster.committee();
     let mut asking: FuturesUnordered<_> = committee
         .operators()
-        .map(|operator| digests_of(server, operator, intake))
+        .map(|operator| digests_of(local, operator, intake))
         .collect();
     let mut answers = BTreeMap::<Vec<Digest>, Vec<OperatorId>>::new();
     while let Some((operator, digests)) = asking.next().await {
@@ -107,13 +108,13 @@ async fn agreed_digests(server: &ShardServer, intake: Shard) -> (Vec<Digest>, Ve
 
 /// Asks until the operator answers.
 async fn digests_of(
-    server: &ShardServer,
+    local: &LocalShard,
     operator: OperatorId,
     intake: Shard,
 ) -> (OperatorId, Vec<Digest>) {
-    let host = &server.worker.host;
+    let host = &local.process.host;
     let attempt = async || {
-        let mut link = ask(server, operator, intake, RescueRequest::Digests).await?;
+        let mut link = ask(local, operator, intake, RescueRequest::Digests).await?;
         let answer = host.timeout(timing::STEP_TIMEOUT, link.receiver.recv());
         CARRY_LIMITS.decode(&answer.await??).ok()
     };
@@ -126,7 +127,7 @@ async fn digests_of(
 }
 
 struct Download<'a> {
-    server: &'a ShardServer,
+    local: &'a LocalShard,
     intake: Shard,
     spool: &'a Spool,
     sources: Vec<OperatorId>,
@@ -154,8 +155,8 @@ impl Fetch for Download<'_> {
     }
 
     async fn attempt(&self, _lap: u32, source: OperatorId, (): ()) -> Option<Vec<Spooled>> {
-        let host = &self.server.worker.host;
-        let mut link = ask(self.server, source, self.intake, RescueRequest::Pages).await?;
+        let host = &self.local.process.host;
+        let mut link = ask(self.local, source, self.intake, RescueRequest::Pages).await?;
         // A cheater gets no more frames than an honest source needs.
         for _ in 0..self.count {
             let page = host
@@ -206,6 +207,7 @@ impl AgreedPages {
 
 /// What a shard keeps for answering [`fetch`].
 pub struct Rescuer {
+    local: Arc<LocalShard>,
     /// The windows of the backlog that somebody has asked about, with their pages once those are
     /// cut. Each is cut only once, so asking again and again gains a cheater nothing.
     windows: Latest<BTreeMap<Window, Option<Arc<AgreedPages>>>>,
@@ -214,14 +216,17 @@ pub struct Rescuer {
 }
 
 impl Rescuer {
-    pub fn new(committee: Committee) -> Self {
+    pub fn new(local: Arc<LocalShard>) -> Self {
+        let committee = local.process.roster.committee();
         let limits = |_| (Semaphore::new(TRANSFERS_MAX), TokenBucket::default());
         Self {
+            local,
             windows: Latest::default(),
             limits: committee.operators().map(limits).collect(),
         }
     }
 
+    /// Drops the fragments that were cut for peers in earlier windows.
     pub fn forget_before(&self, window: Window) {
         let is_old = |kept: &Window| *kept < window;
         if self.windows.read(|windows| windows.keys().any(is_old)) {
@@ -240,44 +245,43 @@ impl Rescuer {
         let cut = self.windows.find(|windows| windows.get(&window)?.clone());
         cut.await
     }
-}
 
-/// Cuts each window that is asked about, in a task of its own. To read a long record can take more
-/// time than any one reader waits, so no reader's request may carry that work.
-pub async fn cut_when_asked(server: Arc<ShardServer>) {
-    let windows = &server.clearing.rescuer.windows;
-    let mut cutting = BTreeMap::new();
-    loop {
-        windows
-            .until(|asked| !asked.keys().eq(cutting.keys()))
-            .await;
-        let asked: BTreeSet<Window> = windows.read(|asked| asked.keys().copied().collect());
-        cutting.retain(|window, _| asked.contains(window));
-        for window in asked {
-            let start = || server.worker.spawn_vital(cut(server.clone(), window));
-            cutting.entry(window).or_insert_with(start);
+    /// Cuts each window that is asked about, in a task of its own. To read a long record can take more
+    /// time than any one reader waits, so no reader's request may carry that work.
+    pub async fn cut_when_asked(self: Arc<Self>) {
+        let windows = &self.windows;
+        let mut cutting = BTreeMap::new();
+        loop {
+            windows
+                .until(|asked| !asked.keys().eq(cutting.keys()))
+                .await;
+            let asked: BTreeSet<Window> = windows.read(|asked| asked.keys().copied().collect());
+            cutting.retain(|window, _| asked.contains(window));
+            for window in asked {
+                let start = || self.local.process.spawn_vital(self.clone().cut(window));
+                cutting.entry(window).or_insert_with(start);
+            }
         }
     }
-}
 
-async fn cut(server: Arc<ShardServer>, window: Window) -> Result<(), Error> {
-    let carried = server.carried_terms(window).await;
-    let sheets = server.agreed_sheets(window).await?;
-    let (deployment, routing) = routing_of(&server, window).await;
-    let spool = server.worker.spool();
-    let cut = move || AgreedPages::of(sheets, window, &deployment, &routing, carried, spool);
-    let pages = server.worker.host.compute(cut).await?;
-    server.clearing.rescuer.windows.update(|windows| {
-        if let Some(place) = windows.get_mut(&window) {
-            *place = Some(Arc::new(pages));
-        }
-    });
-    Ok(())
-}
+    async fn cut(self: Arc<Self>, window: Window) -> Result<(), Error> {
+        let local = &self.local;
+        let carried = local.carried_terms(window).await;
+        let sheets = local.agreed_sheets(window).await?;
+        let (deployment, routing) = routing_of(local, window).await;
+        let spool = local.process.spool();
+        let cut = move || AgreedPages::of(sheets, window, &deployment, &routing, carried, spool);
+        let pages = local.process.host.compute(cut).await?;
+        self.windows.update(|windows| {
+            if let Some(place) = windows.get_mut(&window) {
+                *place = Some(Arc::new(pages));
+            }
+        });
+        Ok(())
+    }
 
-impl ShardServer {
     /// Answers one request of [`fetch`].
-    pub async fn rescue(
+    pub async fn answer(
         &self,
         reader: OperatorId,
         window: Window,
@@ -286,15 +290,15 @@ impl ShardServer {
         mut link: Link,
     ) -> Option<()> {
         if !self.may_be_cleared(window)
-            || clearing == self.index
-            || !self.sharding(window).has(clearing)
+            || clearing == self.local.index
+            || !self.local.sharding(window).has(clearing)
         {
             return None;
         }
-        let host = &self.worker.host;
-        let (transfers, allowance) = self.clearing.rescuer.limits.get(reader.index())?;
+        let host = &self.local.process.host;
+        let (transfers, allowance) = self.limits.get(reader.index())?;
         let ready = async {
-            let agreed = self.clearing.rescuer.pages(window).await;
+            let agreed = self.pages(window).await;
             let turn = transfers.acquire().await;
             host.sleep(allowance.debt(host.now())).await;
             (agreed, turn)
@@ -336,11 +340,11 @@ impl ShardServer {
     /// Nobody clears a window again once it is past the backlog. Our ledger may be a window behind
     /// the reader's.
     fn may_be_cleared(&self, window: Window) -> bool {
-        let view = self.worker.view();
-        let deployment = view.deployment(self.deployment);
+        let view = self.local.process.view();
+        let deployment = view.deployment(self.local.deployment);
         window >= deployment.first_in_backlog()
             && window <= deployment.first_open()
-            && self.is_in(&view, window)
+            && self.local.is_in(&view, window)
     }
 }
 

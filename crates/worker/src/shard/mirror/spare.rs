@@ -1,7 +1,7 @@
 //! The side of the spare.
 
 use super::{Batch, Update};
-use crate::{wire::SIBLING_LIMITS, worker::Worker};
+use crate::{process::Process, wire::SIBLING_LIMITS};
 use bulkhead_host::{Link, Spool, Spooled};
 use bulkhead_primitives::{DeploymentId, Window, codec};
 use bulkhead_protocol::{ledger::MirrorName, versions::HighestGrants};
@@ -26,12 +26,12 @@ pub struct Mirror {
 }
 
 impl Mirror {
-    fn add(&mut self, batch: Batch, worker: &Worker) {
+    fn add(&mut self, batch: Batch, process: &Process) {
         self.batches += 1;
         for update in batch.updates {
             match update {
                 Update::Record(window, record) => {
-                    let begin = || (worker.spool(), Vec::new());
+                    let begin = || (process.spool(), Vec::new());
                     let (spool, records) = self.journals.entry(window).or_insert_with(begin);
                     records.push(spool.keep(record));
                 }
@@ -58,17 +58,15 @@ impl Mirrors {
         }
         Some((place.name, mirror))
     }
-}
 
-impl Worker {
     /// The shards that we could go on with from their mirrors. Those that the log has dropped are let go.
-    pub fn tend_mirrors(&self) -> Vec<(DeploymentId, u16)> {
-        let ledger = &self.view().ledger;
+    pub fn tend(&self, process: &Process) -> Vec<(DeploymentId, u16)> {
+        let ledger = &process.view().ledger;
         let mut usable = Vec::new();
-        for (shard, Place { name, mirror }) in self.mirrors.0.lock().iter_mut() {
-            mirror.take_if(|_| ledger.is_mirror_dropped(self.me, *name));
+        for (shard, Place { name, mirror }) in self.0.lock().iter_mut() {
+            mirror.take_if(|_| ledger.is_mirror_dropped(process.me, *name));
             let is_whole = mirror.as_ref().is_some_and(|it| it.is_whole);
-            if is_whole && ledger.is_mirror_current(self.me, *name) {
+            if is_whole && ledger.is_mirror_current(process.me, *name) {
                 usable.push(*shard);
             }
         }
@@ -76,10 +74,10 @@ impl Worker {
     }
 
     /// Serves a sibling's link, until it ends or the mirror is no longer kept.
-    pub async fn keep_mirror(&self, name: MirrorName, mut link: Link) -> Option<()> {
+    pub async fn keep(&self, process: &Process, name: MirrorName, mut link: Link) -> Option<()> {
         let shard = (name.deployment, name.index);
         {
-            let mut places = self.mirrors.0.lock();
+            let mut places = self.0.lock();
             if places.get(&shard).is_some_and(|place| place.name >= name) {
                 return None;
             }
@@ -92,11 +90,11 @@ impl Worker {
                 continue;
             };
             let number = batch.number;
-            let mut places = self.mirrors.0.lock();
+            let mut places = self.0.lock();
             let place = places.get_mut(&shard).filter(|place| place.name == name)?;
             let mirror = place.mirror.as_mut()?;
             if number == mirror.batches {
-                mirror.add(batch, self);
+                mirror.add(batch, process);
             }
             if number < mirror.batches {
                 link.sender.send(codec::encode(&number));

@@ -7,39 +7,40 @@
 //! from a peer instead (`state_sync`). Either way the intake driver stays, so that a laggard can
 //! still fetch sheets, until the record is on our own disk.
 
-use super::{
-    ShardServer,
-    clearing::{
-        Clearing, Computed,
+use crate::{
+    error::Error,
+    shard::{
         attempts::{AttemptJournal, Caution, Effort},
+        clearing::{Clearing, Computed, live_window::LiveWindow, stock},
         failure::CannotCompute,
-        shuffle::outbox::{self, Outbox},
-        stock,
+        intake::{
+            driver, loads,
+            queues::{IntakeEvent, Queue},
+            role::IntakeRole,
+        },
+        lifecycle::{Context, Standing, Timer},
+        local::LocalShard,
+        mailbox::{Effect, Event, Lifecycle, Mailbox, OwnResults},
+        server::ShardServer,
     },
-    intake::{
-        driver::{self, IntakeEvent},
-        loads,
-    },
-    lifecycle::{self, Context, Standing, Timer},
-    records::{archive::Announcement, record::EncodedRecord, results::ResultIndex, state_sync},
+    wire::Note,
+    worker::Worker,
 };
-use crate::{Error, view::FeedState, wire::Note};
-use bulkhead_host::{DiskError, Latest, Task, backend::Sleep};
-use bulkhead_intake::{AgreedSet, IntakeContext, KeptSheet, Start};
-use bulkhead_mpc_net::{Computation, Leftovers};
+use bulkhead_host::{DiskError, Task, backend::Sleep};
+use bulkhead_intake::{IntakeContext, Start};
 use bulkhead_primitives::{Window, codec};
 use bulkhead_protocol::{
-    admin::Word,
     circuits::{Circuits, Pace},
     feed::Report,
     incarnation::{Incarnation, Scope},
     ledger::{BACKLOG_ROUNDS, WindowState},
     results::Publication,
-    stock::Continuation,
+    view::FeedState,
 };
-use bulkhead_records::rules::Rule;
+use bulkhead_records::{
+    archive::Announcement, record::EncodedRecord, results::ResultIndex, rules::Rule, state_sync,
+};
 use futures::{FutureExt, future::BoxFuture};
-use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     convert::Infallible,
@@ -50,98 +51,41 @@ use std::{
 };
 use tokio::sync::{mpsc, oneshot};
 
-pub type Lifecycle = lifecycle::Lifecycle<Arc<AgreedSet>, Arc<OwnResults>, EncodedRecord>;
-pub type Event = lifecycle::Event<Arc<AgreedSet>, Arc<OwnResults>, EncodedRecord>;
-type Effect = lifecycle::Effect<Arc<OwnResults>, EncodedRecord>;
-
-/// What we have computed, in the form in which it is announced and stored.
-pub struct OwnResults {
-    agreed: Arc<AgreedSet>,
-    index: Arc<ResultIndex>,
-    continuation: Option<Continuation>,
-}
-
-/// Where a live window's messages go.
-pub struct Mailbox {
-    /// Whatever a bidder or a peer sends comes with some of its own room, so nobody waits for
-    /// another's.
-    pub intake_driver: mpsc::UnboundedSender<IntakeEvent>,
-    /// All the sheets that we hold, in order, whether or not they will count.
-    pub sheets: Latest<Vec<KeptSheet>>,
-    /// Their bids, by the shard that clears them. They stay, since a window may have to be cleared
-    /// again.
-    pub outbox: Outbox,
-    /// Under the latest circuits, once we have the window's seeds.
-    pub computation: Mutex<Option<Arc<Computation>>>,
-    /// The unused products of the window before, if that ended before we knew whether to go on from
-    /// it.
-    pub leftovers: Mutex<Option<Leftovers>>,
-    /// The administrator's word for which the intake's recovery waits.
-    pub awaited_word: Mutex<Option<Word>>,
-    lifecycle: Latest<Lifecycle>,
-}
-
-impl Mailbox {
-    pub fn computation(&self) -> Option<Arc<Computation>> {
-        self.computation.lock().clone()
-    }
-
-    /// The event takes effect at once, in the caller's task. So events need no queue, which a flood
-    /// could fill, and the agreed set reaches the clearing without passing through the driver.
-    pub fn handle(&self, event: Event) {
-        self.lifecycle.update(|lifecycle| lifecycle.handle(event));
-    }
-
-    pub fn read<R>(&self, read: impl FnOnce(&Lifecycle) -> R) -> R {
-        self.lifecycle.read(read)
-    }
-
-    pub async fn until(&self, holds: impl FnMut(&Lifecycle) -> bool) {
-        self.lifecycle.until(holds).await;
-    }
-
-    pub async fn agreed_set(&self) -> Arc<AgreedSet> {
-        let agreed = |lifecycle: &Lifecycle| lifecycle.agreed_set().cloned();
-        self.lifecycle.find(agreed).await
-    }
-}
-
 pub fn open(
+    worker: &Arc<Worker>,
     server: &Arc<ShardServer>,
     window: Window,
     rule: Arc<Rule>,
     incarnation: Incarnation,
     start: Start,
 ) -> Task {
-    let worker = &server.worker;
+    let local = &server.local;
     let context = Context {
-        shard: server.shard(window),
+        shard: local.shard(window),
         committee: worker.roster.committee(),
         release: worker.config.release.clone(),
         memory_bytes: worker.config.memory_bytes,
     };
-    let (intake_driver, events) = mpsc::unbounded_channel();
-    let mailbox = Arc::new(Mailbox {
-        intake_driver,
-        sheets: Latest::default(),
-        outbox: Outbox::new(&worker.host, server.sharding(window).count()),
-        computation: Mutex::default(),
-        leftovers: Mutex::default(),
-        awaited_word: Mutex::default(),
-        lifecycle: Latest::new(Lifecycle::new(context, standing(&worker.view(), window))),
-    });
+    let lifecycle = Lifecycle::new(context, standing(&worker.view(), window));
+    let mailbox = Arc::new(Mailbox::new(lifecycle));
     // No earlier process has answered for anything in a fresh window.
     if start == Start::Fresh {
         mailbox.handle(Event::Recovered);
     }
-    server
+    // Both roles have the window before it shows as live.
+    let (queue, events) = server.intake.queues.open(window);
+    let clearing = LiveWindow::open(&server.clearing, window, rule, mailbox.clone());
+    local
         .live
         .update(|live| live.insert(window, mailbox.clone()));
     let live = WindowTask {
-        server: server.clone(),
+        worker: worker.clone(),
+        local: local.clone(),
+        intake: server.intake.clone(),
         window,
-        rule,
         mailbox,
+        queue,
+        clearing,
     };
     worker.spawn_vital(live.see_through(incarnation, start, events))
 }
@@ -155,12 +99,14 @@ fn standing(view: &FeedState, window: Window) -> Standing {
 }
 
 #[derive(Clone)]
-pub struct WindowTask {
-    pub server: Arc<ShardServer>,
-    pub window: Window,
-    /// The version of the window's round.
-    pub rule: Arc<Rule>,
-    pub mailbox: Arc<Mailbox>,
+struct WindowTask {
+    worker: Arc<Worker>,
+    local: Arc<LocalShard>,
+    intake: Arc<IntakeRole>,
+    window: Window,
+    mailbox: Arc<Mailbox>,
+    queue: Arc<Queue>,
+    clearing: LiveWindow,
 }
 
 impl WindowTask {
@@ -170,17 +116,20 @@ impl WindowTask {
         start: Start,
         events: mpsc::UnboundedReceiver<IntakeEvent>,
     ) -> Result<(), Error> {
-        let server = &self.server;
-        let worker = &self.server.worker;
-        let shard = self.server.shard(self.window);
+        let local = &self.local;
+        let worker = &self.worker;
+        let shard = self.local.shard(self.window);
         let journal = driver::open_journal(worker, shard).await?;
         if worker.config.has_spares {
             let (spool, records) = journal.1.parts();
-            server.mirroring.open(self.window, spool, records).await;
+            self.intake
+                .mirroring
+                .open(self.window, spool, records)
+                .await;
         }
         // Only now has the witness compared this window's journal.
         let start = match start {
-            Start::Restarted if server.evidence().is_complete() => Start::Current,
+            Start::Restarted if local.evidence().is_complete() => Start::Current,
             Start::Restarted if worker.host.is_disk_refuted() => Start::Rebuilding,
             start => start,
         };
@@ -190,9 +139,14 @@ impl WindowTask {
             key: worker.key.clone(),
             incarnation,
         };
-        let intake_driver =
-            worker.spawn_vital(driver::run(self.clone(), seat, start, journal, events));
-        let splitting = worker.host.spawn_heavy(outbox::fill(self.clone()));
+        let live = driver::LiveWindow {
+            role: self.intake.clone(),
+            window: self.window,
+            mailbox: self.mailbox.clone(),
+            queue: self.queue.clone(),
+        };
+        let intake_driver = worker.spawn_vital(driver::run(live, seat, start, journal, events));
+        let splitting = worker.host.spawn_heavy(self.clearing.clone().fill_outbox());
         let _splitting = worker.spawn_vital(splitting);
         let _readying = worker.host.spawn(self.clone().report_ready());
         let _closing = worker.host.spawn(self.clone().close_in_time());
@@ -202,11 +156,13 @@ impl WindowTask {
 
         // The attempts go first. Once the intake's journal is gone, no process comes back here.
         attempts.destroy().await?;
-        self.mailbox.intake_driver.send(IntakeEvent::Finish).ok();
+        self.queue.send(IntakeEvent::Finish);
         intake_driver.await;
-        server.mirroring.forget(self.window);
-        stock::park_leftovers(&self);
-        server.live.update(|live| live.remove(&self.window));
+        self.intake.mirroring.forget(self.window);
+        stock::park_leftovers(&self.clearing);
+        local.live.update(|live| live.remove(&self.window));
+        self.intake.queues.remove(self.window);
+        self.clearing.role.remove_workspace(self.window);
         Ok(())
     }
 
@@ -215,22 +171,18 @@ impl WindowTask {
     async fn report_ready(self) {
         // A later stage's bids answer the results of the one before, however late those are.
         if self.window.stage > 0
-            && let Some(previous) = self.server.previous(self.window)
+            && let Some(previous) = self.local.previous(self.window)
         {
-            self.server.archive.published(previous).await;
+            self.local.archive.published(previous).await;
         }
         self.backlog_is_short().await;
-        let since = loads::until_listed(&self.server, self.window.round).await;
-        self.mailbox
-            .intake_driver
-            .send(IntakeEvent::Ready(since))
-            .ok();
+        let since = loads::until_listed(&self.local, self.window.round).await;
+        self.queue.send(IntakeEvent::Ready(since));
     }
 
     async fn close_in_time(self) {
-        let server = &self.server;
         let window = self.window;
-        let ordered = server
+        let ordered = self
             .worker
             .view
             .until(|view| view.closed.get(&window.deployment) >= Some(&window));
@@ -240,25 +192,25 @@ impl WindowTask {
             never = self.follow_clock() => match never {},
         }
         self.backlog_is_short().await;
-        self.mailbox.intake_driver.send(IntakeEvent::Close).ok();
+        self.queue.send(IntakeEvent::Close);
     }
 
     /// Wakes the intake driver when the close comes, and again whenever the log has moved it. The
     /// intake then decides.
     async fn follow_clock(&self) -> Infallible {
-        let server = &self.server;
-        let worker = &self.server.worker;
+        let local = &self.local;
+        let worker = &self.worker;
         loop {
             let close = worker
                 .view()
-                .deployment(server.deployment)
+                .deployment(local.deployment)
                 .close_of(self.window);
             let changed = worker
                 .view
-                .until(|view| view.deployment(server.deployment).close_of(self.window) != close);
+                .until(|view| view.deployment(local.deployment).close_of(self.window) != close);
             let wake_intake_driver = async {
                 worker.host.sleep_until_wall_clock(close).await;
-                self.mailbox.intake_driver.send(IntakeEvent::Due).ok();
+                self.queue.send(IntakeEvent::Due);
                 pending().await
             };
             tokio::select! {
@@ -271,7 +223,7 @@ impl WindowTask {
 
     async fn backlog_is_short(&self) {
         let is_recent = |oldest: &Window| oldest.round + BACKLOG_ROUNDS > self.window.round;
-        self.server
+        self.local
             .live
             .until(|live| live.keys().next().is_none_or(is_recent))
             .await;
@@ -279,13 +231,13 @@ impl WindowTask {
 
     /// Reads what earlier processes tried, and starts the lifecycle.
     async fn open_attempts(&self, start: Start) -> Result<AttemptJournal, DiskError> {
-        let worker = &self.server.worker;
+        let worker = &self.worker;
         let is_late = standing(&worker.view(), self.window).is_agreed;
         let (journal, failed) = if start == Start::Fresh && !is_late {
             Default::default()
         } else {
             let control = worker.view().ledger.incarnation(Scope::Control, worker.me);
-            AttemptJournal::open(&worker.host, self.server.shard(self.window), control).await?
+            AttemptJournal::open(&worker.host, self.local.shard(self.window), control).await?
         };
         let standing = standing(&worker.view(), self.window);
         self.mailbox.handle(Event::Ledger(standing));
@@ -296,7 +248,7 @@ impl WindowTask {
     /// Waits until the ledger says something of the window that the lifecycle has not heard.
     async fn ledger_news(&self) -> Standing {
         let known = self.mailbox.read(Lifecycle::standing);
-        let view = &self.server.worker.view;
+        let view = &self.worker.view;
         view.until(|view| standing(view, self.window) != known)
             .await;
         view.read(|view| standing(view, self.window))
@@ -310,15 +262,15 @@ impl WindowTask {
         caution: Caution,
         results: oneshot::Sender<Computed>,
     ) -> CannotCompute {
-        let worker = &self.server.worker;
-        let engine = match &self.rule.engine {
+        let worker = &self.worker;
+        let engine = match &self.clearing.rule.engine {
             Ok(engine) => engine,
             Err(reason) => return CannotCompute::OtherProgram(reason.clone()),
         };
-        let memory_bytes = self.server.share_of(worker.config.memory_bytes);
+        let memory_bytes = self.local.share_of(worker.config.memory_bytes);
         let effort = Effort::new(self.window, caution, memory_bytes);
         let contained = worker.host.contain(|host| async move {
-            match Clearing::new(self, engine, host, circuits, effort)
+            match Clearing::new(&self.clearing, engine, host, circuits, effort)
                 .run()
                 .await
             {
@@ -331,7 +283,7 @@ impl WindowTask {
     }
 
     fn index(&self, computed: Computed) -> Event {
-        let index = ResultIndex::new(&self.server.records, self.window, computed.results);
+        let index = ResultIndex::new(&self.local.records, self.window, computed.results);
         Event::Indexed(Arc::new(OwnResults {
             agreed: computed.agreed,
             index: Arc::new(index),
@@ -340,7 +292,7 @@ impl WindowTask {
     }
 
     fn count(&self, computed: &Computed) {
-        let worker = &self.server.worker;
+        let worker = &self.worker;
         {
             let mut counters = worker.counters.lock();
             counters.shards_computed += 1;
@@ -350,7 +302,7 @@ impl WindowTask {
         worker
             .costs
             .lock()
-            .entry((self.server.deployment, self.server.index))
+            .entry((self.local.deployment, self.local.index))
             .or_default()
             .add(computed.cost);
         worker.note_pace(Pace {
@@ -362,27 +314,27 @@ impl WindowTask {
     }
 
     fn announce(&self, own: &OwnResults, publication: Publication) {
-        let server = &self.server;
-        server.archive.announce(Arc::new(Announcement {
+        let local = &self.local;
+        local.archive.announce(Arc::new(Announcement {
             result_index: own.index.clone(),
             publication,
         }));
         // Only now, so that the log is not busy with it while the control nodes sign the head.
         if let Some(continuation) = own.continuation.clone() {
-            let voting = stock::vote(server.worker.clone(), continuation);
-            server
-                .clearing
-                .set_stock_vote(server.worker.host.spawn(voting));
+            let voting = stock::vote(self.worker.process.clone(), continuation);
+            self.clearing
+                .role
+                .set_stock_vote(self.worker.host.spawn(voting));
         }
     }
 
     async fn fetch(&self) -> Result<Event, Error> {
-        let record = state_sync::adopt(&self.server.records, self.window).await;
+        let record = state_sync::adopt(&self.local.records, self.window).await;
         Ok(Event::Recorded(record))
     }
 
     async fn encode(&self, own: Arc<OwnResults>, publication: Publication) -> Result<Event, Error> {
-        let worker = &self.server.worker;
+        let worker = &self.worker;
         worker.after_delivery(self.window).await;
         let spool = worker.spool();
         let encode =
@@ -392,7 +344,7 @@ impl WindowTask {
     }
 
     async fn store(&self, record: EncodedRecord) -> Result<Event, Error> {
-        self.server.archive.store(record).await?;
+        self.local.archive.store(record).await?;
         Ok(Event::Stored)
     }
 }
@@ -400,7 +352,7 @@ impl WindowTask {
 /// Carries out a lifecycle's effects, and tells it what came of them.
 ///
 /// Its jobs run within its own task. So one that is stopped is gone at once, and the clearing of
-/// old circuits cannot put its computation back into the mailbox.
+/// old circuits cannot put its computation back into the workspace.
 struct Driver<'a> {
     live: &'a WindowTask,
     timers: BTreeMap<Timer, Sleep>,
@@ -461,14 +413,14 @@ impl<'a> Driver<'a> {
             return;
         }
         live.count(&computed);
-        let vote = live.server.worker.sign(computed.cleared.clone());
+        let vote = live.worker.sign(computed.cleared.clone());
         live.mailbox.handle(Event::Computed(vote));
         // As a job, so that the vote is sent first.
         self.indexing.start(async { live.index(computed) });
     }
 
     fn carry_out_all(&mut self) -> ControlFlow<()> {
-        while let Some(effect) = self.live.mailbox.lifecycle.update(Lifecycle::next_effect) {
+        while let Some(effect) = self.live.mailbox.next_effect() {
             self.carry_out(effect)?;
         }
         ControlFlow::Continue(())
@@ -476,8 +428,8 @@ impl<'a> Driver<'a> {
 
     fn carry_out(&mut self, effect: Effect) -> ControlFlow<()> {
         let live = self.live;
-        let server = &live.server;
-        let worker = &server.worker;
+        let local = &live.local;
+        let worker = &live.worker;
         match effect {
             Effect::SetTimer(timer, span) => {
                 self.timers.insert(timer, worker.host.sleep(span));
@@ -496,19 +448,17 @@ impl<'a> Driver<'a> {
             }
             Effect::Abandon => {
                 self.clearing = Job::Idle;
-                // It is dropped after the lock is released, since the peers' frames need the lock.
-                let computation = live.mailbox.computation.lock().take();
-                drop(computation);
+                live.clearing.workspace.abandon();
             }
             Effect::ReportComputed(result) => worker.report(&Report::Computed(result)),
             Effect::ReportCertified(certificate) => worker.report(&Report::Cleared(certificate)),
             Effect::AskPublished => worker.report(&Report::WantPublished {
                 from: live.window,
-                index: server.index,
+                index: local.index,
             }),
             Effect::Broadcast(vote) => {
                 let frame = codec::encode(&Note::Vote(vote));
-                server.counterparts.broadcast(frame);
+                local.counterparts.broadcast(frame);
             }
             Effect::Verify(vote) => {
                 if vote.verify(&worker.roster) {
@@ -517,7 +467,7 @@ impl<'a> Driver<'a> {
             }
             Effect::AnnounceEarly(own, attestation) => {
                 let index = own.index.clone();
-                server.archive.announce_early(index, attestation);
+                local.archive.announce_early(index, attestation);
             }
             Effect::Announce(own, publication) => live.announce(&own, publication),
             Effect::Fetch => self.recording.start(live.fetch()),

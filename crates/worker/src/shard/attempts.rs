@@ -1,6 +1,6 @@
 //! Keeps a window that cannot be computed from killing its worker over and over.
 //!
-//! A panic is contained (`window`). But a worker that runs out of memory or of stack dies without
+//! A panic is contained (`serving::window`). But a worker that runs out of memory or of stack dies without
 //! a word, and is started again. So a worker that comes back to a window notes on its disk that it
 //! is trying once more.
 //!
@@ -53,7 +53,7 @@ impl Attempt {
     }
 
     /// How long to wait before this attempt, if at all.
-    pub(in crate::shard) fn pause(&self, failed: &[Self]) -> Option<Duration> {
+    pub(super) fn pause(&self, failed: &[Self]) -> Option<Duration> {
         let failures = self.failures_among(failed);
         if !self.is_agreed || failures < ATTEMPTS_WITHOUT_PAUSE {
             return None;
@@ -63,7 +63,7 @@ impl Attempt {
         Some(pause.min(LONGEST_PAUSE))
     }
 
-    pub(in crate::shard) fn caution(&self, failed: &[Self]) -> Caution {
+    pub(super) fn caution(&self, failed: &[Self]) -> Caution {
         let failures = self.failures_among(failed);
         if self.is_agreed && failures > 0 {
             Caution::Frugal
@@ -111,7 +111,7 @@ impl Effort {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(in crate::shard) struct Note {
+pub(super) struct Note {
     attempt: Attempt,
     /// The incarnation of the operator's control node when the worker came back to the window.
     control: Incarnation,

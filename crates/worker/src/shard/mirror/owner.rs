@@ -2,11 +2,11 @@
 
 use super::{Batch, Update};
 use crate::{
-    Error,
-    shard::ShardServer,
+    error::Error,
+    shard::local::LocalShard,
     wire::{Greeting, SIBLING_LIMITS},
 };
-use bulkhead_host::{DiskError, Latest, Link, Spool, Spooled};
+use bulkhead_host::{DiskError, Host, Latest, Link, Spool, Spooled};
 use bulkhead_primitives::{Window, codec};
 use bulkhead_protocol::{
     feed::Report,
@@ -220,62 +220,65 @@ impl Mirroring {
 }
 
 /// Makes one mirror after another. The disk must be whole, since a mirror stands for all earlier
-/// incarnations too.
+/// incarnations too. `add_grants` gives `mirroring` all the grants that are known.
 pub async fn keep_mirrored(
-    server: Arc<ShardServer>,
+    local: Arc<LocalShard>,
+    mirroring: Mirroring,
+    spares: Arc<Latest<Vec<String>>>,
+    add_grants: impl Fn(),
     incarnation: Incarnation,
 ) -> Result<(), Error> {
-    let worker = &server.worker;
+    let process = &local.process;
     for serial in 0.. {
         let name = MirrorName {
-            deployment: server.deployment,
-            index: server.index,
+            deployment: local.deployment,
+            index: local.index,
             incarnation,
             serial,
         };
         let choose = |spares: &Vec<String>| {
             // A spare may have an ended shard, which can come back.
-            let others = Vec::from_iter(spares.iter().filter(|it| **it != worker.config.address));
-            let place = usize::from(server.index).checked_rem(others.len())?;
+            let others = Vec::from_iter(spares.iter().filter(|it| **it != process.config.address));
+            let place = usize::from(local.index).checked_rem(others.len())?;
             Some(others[place].clone())
         };
-        let spare = worker.spares.find(choose).await;
-        if server.is_finished(&worker.view()) {
+        let spare = spares.find(choose).await;
+        if local.is_finished(&process.view()) {
             break;
         }
         // Such a mirror is kept up until the log has dropped it, so that nothing waits.
         let is_unwanted = async {
-            worker.spares.until(|spares| !spares.contains(&spare)).await;
-            drop_in_log(&server, name).await;
+            spares.until(|spares| !spares.contains(&spare)).await;
+            drop_in_log(&local, &mirroring, name).await;
         };
         tokio::select! {
             biased;
             () = is_unwanted => {}
-            ended = send_updates(&server, name, &spare) => ended?,
+            ended = send_updates(&local, &mirroring, &add_grants, name, &spare) => ended?,
         }
-        drop_in_log(&server, name).await;
-        for send in server.mirroring.0.update(State::go_alone) {
+        drop_in_log(&local, &mirroring, name).await;
+        for send in mirroring.0.update(State::go_alone) {
             send();
         }
-        worker.host.sleep(PAUSE).await;
+        process.host.sleep(PAUSE).await;
     }
     Ok(())
 }
 
 /// Never returns if a successor has come first.
-async fn drop_in_log(server: &ShardServer, name: MirrorName) {
-    let worker = &server.worker;
-    if server.mirroring.0.read(|state| state.phase) != Phase::Bound {
+async fn drop_in_log(local: &LocalShard, mirroring: &Mirroring, name: MirrorName) {
+    let process = &local.process;
+    if mirroring.0.read(|state| state.phase) != Phase::Bound {
         return;
     }
-    let entry = Report::Submit(Entry::MirrorDrop(worker.sign(MirrorDrop(name))));
+    let entry = Report::Submit(Entry::MirrorDrop(process.sign(MirrorDrop(name))));
     // The spare may be alive, and about to take our place.
-    while !worker.view().ledger.is_mirror_dropped(worker.me, name) {
-        worker.report(&entry);
-        let dropped = worker
+    while !process.view().ledger.is_mirror_dropped(process.me, name) {
+        process.report(&entry);
+        let dropped = process
             .view
-            .until(|view| view.ledger.is_mirror_dropped(worker.me, name));
-        if worker.host.timeout(timing::RETRY, dropped).await.is_some() {
+            .until(|view| view.ledger.is_mirror_dropped(process.me, name));
+        if process.host.timeout(timing::RETRY, dropped).await.is_some() {
             tracing::info!(path = "mirror-dropped", ?name, "going on without a spare");
         }
     }
@@ -283,26 +286,25 @@ async fn drop_in_log(server: &ShardServer, name: MirrorName) {
 
 /// Returns once the spare is given up.
 async fn send_updates(
-    server: &ShardServer,
+    local: &LocalShard,
+    mirroring: &Mirroring,
+    add_grants: impl Fn(),
     name: MirrorName,
     spare: &str,
 ) -> Result<(), DiskError> {
-    let worker = &server.worker;
-    let host = &worker.host;
-    let connecting = host.connect(spare, &worker.key, worker.key.public(), SIBLING_LIMITS);
+    let process = &local.process;
+    let host = &process.host;
+    let connecting = host.connect(spare, &process.key, process.key.public(), SIBLING_LIMITS);
     let Some(Ok(mut link)) = host.timeout(timing::STEP_TIMEOUT, connecting).await else {
         return Ok(());
     };
     link.sender
-        .send(Greeting::Mirror(name).frame(&worker.roster));
+        .send(Greeting::Mirror(name).frame(&process.roster));
 
-    let state = &server.mirroring.0;
+    let state = &mirroring.0;
     // In this order, a grant that is made meanwhile is queued at least once.
     state.update(State::begin_copying);
-    server
-        .intake
-        .known_grants
-        .read(|known| server.mirroring.add_grants(known));
+    add_grants();
     for number in 0.. {
         tokio::select! {
             biased;
@@ -312,7 +314,7 @@ async fn send_updates(
         let (spooled, answers) = state.update(|state| state.take_batch(number));
         let count = spooled.len() as u64;
         let updates = spooled.into_iter().map(read).collect::<Result<_, _>>()?;
-        if deliver(server, &mut link, &Batch { number, updates })
+        if deliver(host, mirroring, &mut link, &Batch { number, updates })
             .await
             .is_none()
         {
@@ -339,9 +341,9 @@ fn read(update: Update<Spooled>) -> Result<Update<Bytes>, DiskError> {
 }
 
 /// `None` unless the spare confirms the batch.
-async fn deliver(server: &ShardServer, link: &mut Link, batch: &Batch) -> Option<()> {
+async fn deliver(host: &Host, mirroring: &Mirroring, link: &mut Link, batch: &Batch) -> Option<()> {
     let frame = codec::encode(batch);
-    let sendings = match server.mirroring.0.read(|state| state.phase) {
+    let sendings = match mirroring.0.read(|state| state.phase) {
         Phase::Bound => SENDINGS_MAX,
         Phase::Alone | Phase::Copying => UNBOUND_SENDINGS_MAX,
     };
@@ -351,12 +353,7 @@ async fn deliver(server: &ShardServer, link: &mut Link, batch: &Batch) -> Option
             while codec::decode(&link.receiver.recv().await?) != Ok(batch.number) {}
             Some(())
         };
-        if let Some(outcome) = server
-            .worker
-            .host
-            .timeout(timing::RETRY, confirmation)
-            .await
-        {
+        if let Some(outcome) = host.timeout(timing::RETRY, confirmation).await {
             return outcome;
         }
     }

@@ -9,11 +9,11 @@
 //!
 //! A disk that is not whole still knows which incarnations it saw, and which it missed just before
 //! them. So the disks of a shard that has moved several times form a chain, back to one that was
-//! whole (`handover`).
+//! whole (`seat::handover`).
 //!
 //! That a disk is no old copy, only the host's witness can show ([`DiskEvidence`]).
 
-use crate::{Error, worker::Worker};
+use crate::{error::Error, process::Process};
 use bulkhead_folder::WatchedShards;
 use bulkhead_host::{Host, Journal};
 use bulkhead_primitives::{DeploymentId, codec};
@@ -27,7 +27,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
-pub(in crate::shard) enum Note {
+pub enum Note {
     Whole,
     Announced([u8; 16]),
     Missed([u8; 16]),
@@ -120,9 +120,9 @@ pub struct DiskEvidence<'a> {
 impl<'a> DiskEvidence<'a> {
     const COMPLETE: u64 = 0;
 
-    pub fn of(worker: &'a Worker, deployment: DeploymentId, index: u16) -> Self {
+    pub fn of(process: &'a Process, deployment: DeploymentId, index: u16) -> Self {
         Self {
-            host: &worker.host,
+            host: &process.host,
             subject: journal_name(deployment, index),
         }
     }
@@ -194,8 +194,8 @@ pub fn history_named(journal: &str) -> Option<(DeploymentId, u16)> {
 }
 
 impl DiskHistoryJournal {
-    async fn open(worker: &Worker, deployment: DeploymentId, index: u16) -> Result<Self, Error> {
-        let (journal, records) = worker
+    async fn open(process: &Process, deployment: DeploymentId, index: u16) -> Result<Self, Error> {
+        let (journal, records) = process
             .host
             .open_journal(&journal_name(deployment, index))
             .await?;
@@ -211,18 +211,18 @@ impl DiskHistoryJournal {
 
     /// The history of a shard that this worker does not serve now, if it ever did.
     pub async fn left_behind(
-        worker: &Worker,
+        process: &Process,
         deployment: DeploymentId,
         index: u16,
     ) -> Result<Option<Self>, Error> {
-        let _turn = worker.rummaging.lock().await;
-        match worker
+        let _turn = process.rummaging.lock().await;
+        match process
             .host
             .journals()
             .await?
             .contains(&journal_name(deployment, index))
         {
-            true => Self::open(worker, deployment, index).await.map(Some),
+            true => Self::open(process, deployment, index).await.map(Some),
             false => Ok(None),
         }
     }
@@ -248,25 +248,25 @@ impl DiskHistoryJournal {
 /// Returns once the log has ordered an incarnation that is this process's own. The first
 /// incarnation needs no announcement.
 pub async fn begin(
-    worker: &Worker,
+    process: &Process,
     deployment: DeploymentId,
     index: u16,
     served: Served,
 ) -> Result<(DiskHistoryJournal, Incarnation, IncarnationId), Error> {
-    let mut mark = DiskHistoryJournal::open(worker, deployment, index).await?;
+    let mut mark = DiskHistoryJournal::open(process, deployment, index).await?;
     let is_new = !mark.is_whole() && mark.history.0.iter().all(|run| run.nonces.is_empty());
     let scope = Scope::Shard { deployment, index };
     let latest = || {
-        worker
+        process
             .view()
             .ledger
-            .announcement(scope, worker.me)
+            .announcement(scope, process.me)
             .map(|signed| signed.statement.clone())
     };
-    let evidence = DiskEvidence::of(worker, deployment, index);
+    let evidence = DiskEvidence::of(process, deployment, index);
     if served != Served::Perhaps && is_new && latest().is_none() {
         // A disk with nothing of the shard may be a copy from before its first incarnation.
-        let was_watched = WatchedShards::OF_WORKER.has(&worker.host, deployment, index);
+        let was_watched = WatchedShards::OF_WORKER.has(&process.host, deployment, index);
         if served == Served::Never || (served == Served::NotElsewhere && was_watched) {
             evidence.attest_complete();
         }
@@ -291,26 +291,26 @@ pub async fn begin(
         let mine = NewIncarnation {
             scope,
             incarnation,
-            nonce: worker.host.rng().random(),
+            nonce: process.host.rng().random(),
             folder: None,
         };
         mark.write(Note::Announced(mine.nonce));
         mark.journal.sync().await?;
 
-        let announcement = Report::Submit(Entry::Incarnation(worker.sign(mine.clone())));
+        let announcement = Report::Submit(Entry::Incarnation(process.sign(mine.clone())));
         let ordered = || {
-            worker
+            process
                 .view
-                .until(|view| view.ledger.incarnation(scope, worker.me) >= incarnation)
+                .until(|view| view.ledger.incarnation(scope, process.me) >= incarnation)
         };
-        worker.report(&announcement);
-        while worker
+        process.report(&announcement);
+        while process
             .host
             .timeout(timing::RETRY, ordered())
             .await
             .is_none()
         {
-            worker.report(&announcement);
+            process.report(&announcement);
         }
         if latest().as_ref() == Some(&mine) {
             let path = if mark.is_whole() {

@@ -3,7 +3,6 @@
 //! A failure stops this window's clearing and nothing else. The intake driver goes on taking
 //! sheets, other deployments go on, and the window's record is adopted if the peers can compute it.
 
-use crate::shard::clearing::persistent;
 use bulkhead_host::{DiskError, Panic};
 use bulkhead_primitives::Digest;
 use std::time::Duration;
@@ -25,7 +24,7 @@ pub enum CannotCompute {
     #[error(transparent)]
     Engine(#[from] bulkhead_engine::Error),
     #[error(transparent)]
-    Persistent(#[from] persistent::Error),
+    Persistent(#[from] StateError),
     #[error(transparent)]
     Disk(#[from] DiskError),
     #[error("one auction may need {needed_mib} MiB; raise `memory_mib`")]
@@ -42,6 +41,17 @@ pub enum CannotCompute {
     BadTerms,
     #[error("its masks have been used already")]
     MasksUsed,
+}
+
+/// Why the state that the window before has left cannot be taken over.
+#[derive(Debug, thiserror::Error)]
+pub enum StateError {
+    #[error("the ledger has forgotten the round's auctions")]
+    ListingForgotten,
+    #[error("this release cannot run the version that has left the state: {0}")]
+    FormerVersion(String),
+    #[error(transparent)]
+    Carry(#[from] bulkhead_engine::Error),
 }
 
 impl CannotCompute {

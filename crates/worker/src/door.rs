@@ -5,7 +5,7 @@
 //! interval that any driver asks for. Beats are on the wall clock, so all operators cut the same
 //! batches, and one sighting of each peer covers a whole batch. A wrong clock costs only that saving.
 //!
-//! A link that has brought a sheet or fallen silent is lent to the door by its task (`bidder`). What comes on it then
+//! A link that has brought a sheet or fallen silent is lent to the door by its task (`gateway::bidder`). What comes on it then
 //! waits in the kernel until the beat. The door gives the link back with the first request that is not
 //! small and quick, or that its party must wait for. So a conversation waits for one beat at most, and
 //! a flood takes no more than [`LINK_BYTES_A_BEAT`] of the door's time.
@@ -17,8 +17,8 @@
 //! the door [is behind](Door::is_behind). After the close it [sweeps](Door::sweep) its links once more, for what
 //! the kernel shows to have come in time.
 
-use super::{Account, Gateway, Room, bidder};
-use bulkhead_host::{LinkSet, Member, Receiver, Sender};
+use crate::account::{Account, Room};
+use bulkhead_host::{Host, LinkSet, Member, Receiver, Sender};
 use bulkhead_primitives::{DeploymentId, Instant, Party, Shard};
 use bulkhead_protocol::sheet::Sheet;
 use bytes::Bytes;
@@ -51,6 +51,24 @@ pub struct Submission {
     /// No sooner than their last byte reached this machine.
     pub read_at: Instant,
     pub room: Room,
+}
+
+pub fn weight_bytes(sheets: &[Sheet]) -> u64 {
+    sheets.iter().map(Sheet::weight_bytes).sum()
+}
+
+/// Serves the small and quick requests that one pass over the links brings.
+pub trait Clerk {
+    /// False if it has done nothing, and leaves the request to the link's task. `has_submitted` is
+    /// whether the link has brought sheets in this beat.
+    fn serve(
+        &mut self,
+        account: &Arc<Account>,
+        link: &Sender,
+        frame: &[u8],
+        least_age: impl FnOnce() -> Duration,
+        has_submitted: &mut bool,
+    ) -> bool;
 }
 
 /// What the rest of the worker sees of the loop.
@@ -112,7 +130,7 @@ impl Door {
     }
 
     /// Adds sheets to the next batch.
-    pub(super) fn put(&self, shard: Shard, submission: Submission, now: Instant) {
+    pub fn put(&self, shard: Shard, submission: Submission, now: Instant) {
         let mut tray = self.tray.lock();
         let sender = (submission.account.deployment, submission.account.party);
         if let Some((previous, sent)) = tray.latest_sender.replace((sender, now))
@@ -121,7 +139,7 @@ impl Door {
             tray.other_sent = sent;
         }
         tray.sheets += submission.sheets.len();
-        tray.weight_bytes += bidder::weight_bytes(&submission.sheets);
+        tray.weight_bytes += weight_bytes(&submission.sheets);
         tray.submissions.entry(shard).or_default().push(submission);
         if tray.is_watched || tray.is_full() {
             self.bell.notify_one();
@@ -129,7 +147,7 @@ impl Door {
     }
 
     /// Has the next batch leave without waiting for the beat.
-    pub(super) fn hurry(&self) {
+    pub fn hurry(&self) {
         let mut tray = self.tray.lock();
         if !tray.submissions.is_empty() {
             tray.is_wanted_empty = true;
@@ -161,7 +179,7 @@ impl Door {
 
     /// Has the door serve a link for as long as it can. Gives the receiver back, with the frame that the
     /// door has read and not served, if any.
-    pub(super) async fn lend(
+    pub async fn lend(
         &self,
         receiver: Receiver,
         sender: &Sender,
@@ -228,40 +246,43 @@ impl Drop for CloseOnDrop<'_> {
     }
 }
 
-pub(super) async fn run(gateway: Arc<Gateway>) {
-    let worker = &gateway.worker;
+/// Each pass gets a new `clerk`, who is told whether it is a sweep. `take` gets each shard's batch.
+pub async fn run<C: Clerk>(
+    door: &Door,
+    host: &Host,
+    clerk: impl Fn(bool) -> C,
+    take: impl Fn(Shard, Vec<Submission>),
+) {
     let mut links = LinkSet::default();
     let mut slice_bytes = 0;
     loop {
-        until_batch_is_due(&gateway, &mut links).await;
-        let began = worker.host.now();
+        until_batch_is_due(door, host, &mut links).await;
+        let began = host.now();
         let (lent, sweeps) = {
-            let mut tray = worker.door.tray.lock();
+            let mut tray = door.tray.lock();
             tray.is_watched = false;
             (mem::take(&mut tray.links), mem::take(&mut tray.sweeps))
         };
         for (receiver, loan) in lent {
             links.insert(receiver, loan);
         }
-        let quick = bidder::QuickService::new(&gateway, !sweeps.is_empty());
-        read_links(&gateway, &mut links, quick, &mut slice_bytes).await;
-        let has_sheets = hand_over(&gateway);
+        let quick = clerk(!sweeps.is_empty());
+        read_links(door, host, &mut links, quick, &mut slice_bytes).await;
+        let has_sheets = hand_over(door, &take);
         for done in sweeps {
             done.send(()).ok();
         }
-        if has_sheets && worker.door.tray.lock().interval(began).is_none() {
+        if has_sheets && door.tray.lock().interval(began).is_none() {
             tokio::select! {
                 biased;
-                () = worker.host.sleep_until(began + GATHERING) => {}
-                () = worker.door.sweep_bell.notified() => {}
+                () = host.sleep_until(began + GATHERING) => {}
+                () = door.sweep_bell.notified() => {}
             }
         }
     }
 }
 
-async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
-    let host = &gateway.worker.host;
-    let door = &gateway.worker.door;
+async fn until_batch_is_due(door: &Door, host: &Host, links: &mut LinkSet<Loan>) {
     // It only comes nearer, so a clock that is set back delays no batch.
     let mut beat = Instant::NEVER;
     if door.tray.lock().is_full() {
@@ -290,13 +311,12 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
 }
 
 async fn read_links(
-    gateway: &Arc<Gateway>,
+    door: &Door,
+    host: &Host,
     links: &mut LinkSet<Loan>,
-    mut quick: bidder::QuickService<'_>,
+    mut quick: impl Clerk,
     slice_bytes: &mut usize,
 ) {
-    let door = &gateway.worker.door;
-    let host = &gateway.worker.host;
     let began = host.now();
     let ready = links.take_ready();
     if !ready.is_empty() {
@@ -325,7 +345,7 @@ async fn read_links(
 /// `Ready` if the link must go back to its task, with the frame that is left to serve.
 fn read_link(
     link: &mut Member<Loan>,
-    quick: &mut bidder::QuickService,
+    quick: &mut impl Clerk,
     bytes: &mut usize,
 ) -> Poll<Option<Bytes>> {
     let mut has_submitted = false;
@@ -357,10 +377,9 @@ fn read_link(
 }
 
 /// Says whether there were any sheets.
-fn hand_over(gateway: &Gateway) -> bool {
-    let worker = &gateway.worker;
+fn hand_over(door: &Door, take: impl Fn(Shard, Vec<Submission>)) -> bool {
     let batches = {
-        let mut tray = worker.door.tray.lock();
+        let mut tray = door.tray.lock();
         tray.sheets = 0;
         tray.weight_bytes = 0;
         tray.is_wanted_empty = false;
@@ -368,10 +387,7 @@ fn hand_over(gateway: &Gateway) -> bool {
     };
     let has_sheets = !batches.is_empty();
     for (shard, batch) in batches {
-        match worker.server(shard.window.deployment, shard.index) {
-            Some(server) => server.submit(shard.window, batch),
-            None => worker.put_off(batch),
-        }
+        take(shard, batch);
     }
     has_sheets
 }
