@@ -1,9 +1,11 @@
 //! Reading one bidder's requests, by its link's task or by the door.
 
-use super::{Account, sweep::Progress};
-use crate::worker::Worker;
-use bulkhead_host::{Receiver, Sender};
-use bulkhead_primitives::Instant;
+use crate::{
+    account::Account,
+    door::{Requests, arrival},
+    worker::Worker,
+};
+use bulkhead_host::Sender;
 use bytes::Bytes;
 use futures::FutureExt;
 use std::{sync::Arc, task::Poll, time::Duration};
@@ -12,20 +14,6 @@ use std::{sync::Arc, task::Poll, time::Duration};
 const CONVERSATION_PAUSE_MAX: Duration = Duration::from_secs(1);
 /// A sweep waits for so many of one link's frames at most, or a flood could put off the seals.
 const SWEPT_FRAMES_MAX: usize = 4096;
-
-/// The incoming half of a link, while its task has it.
-pub struct Requests {
-    pub receiver: Receiver,
-    pub progress: Progress,
-}
-
-/// What the door gives back: the link, with the frame that it has read and not served.
-pub type Returned = (Requests, Option<Bytes>);
-
-/// The clock is read after the age, so a process that stands still between the two makes a sheet no earlier.
-pub fn arrival(worker: &Worker, least_age: Duration) -> Instant {
-    worker.host.now() - least_age
-}
 
 /// What a link's task keeps from one request to the next.
 pub struct Reading<'a> {
@@ -92,7 +80,7 @@ impl<'a> Reading<'a> {
         let before = self.worker.host.now();
         let frame = receiver.try_recv();
         if frame.is_ready() && self.swept_frames <= SWEPT_FRAMES_MAX {
-            progress.advance(arrival(self.worker, receiver.least_age()));
+            progress.advance(arrival(&self.worker.host, receiver.least_age()));
         } else {
             progress.advance(before);
         }

@@ -5,7 +5,7 @@
 //! interval that any driver asks for. Beats are on the wall clock, so all operators cut the same
 //! batches, and one sighting of each peer covers a whole batch. A wrong clock costs only that saving.
 //!
-//! A link that has brought a sheet or fallen silent is lent to the door by its task (`bidder`). What comes on it then
+//! A link that has brought a sheet or fallen silent is lent to the door by its task (`gateway::requests`). What comes on it then
 //! waits in the kernel until the beat. The door gives the link back with the first request that is not
 //! small and quick, or that its party must wait for. So a conversation waits for one beat at most, and
 //! a flood takes no more than [`LINK_BYTES_A_BEAT`] of the door's time.
@@ -17,18 +17,19 @@
 //! [times the arrivals](bulkhead_host::Host::time_arrivals) around a close, and after it the door
 //! [sweeps](Door::sweep) all links for what has come in time.
 
-use super::{
-    Account, Gateway, Room, bidder,
-    requests::{Requests, Returned, arrival},
-    sweep::Sweeps,
-};
-use bulkhead_host::{LinkSet, Member, Sender};
+mod sweep;
+
+pub use sweep::Progress;
+
+use crate::account::{Account, Room};
+use bulkhead_host::{Host, LinkSet, Member, Receiver, Sender};
 use bulkhead_primitives::{DeploymentId, Instant, Party, Shard};
 use bulkhead_protocol::sheet::Sheet;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, sync::Arc, task::Poll, time::Duration};
+use sweep::Sweeps;
 use tokio::sync::{Notify, oneshot};
 
 /// The least time from one batch to the next.
@@ -57,13 +58,45 @@ pub struct Submission {
     pub room: Room,
 }
 
+/// The incoming half of a bidder's link, while its task has it.
+pub struct Requests {
+    pub receiver: Receiver,
+    pub progress: Progress,
+}
+
+/// What the door gives back: the link, with the frame that it has read and not served.
+pub type Returned = (Requests, Option<Bytes>);
+
+/// The clock is read after the age, so a process that stands still between the two makes a sheet no earlier.
+pub fn arrival(host: &Host, least_age: Duration) -> Instant {
+    host.now() - least_age
+}
+
+pub fn weight_bytes(sheets: &[Sheet]) -> u64 {
+    sheets.iter().map(Sheet::weight_bytes).sum()
+}
+
+/// Serves the small and quick requests that one pass over the links brings.
+pub trait Clerk {
+    /// False if it has done nothing, and leaves the request to the link's task. `has_submitted` is
+    /// whether the link has brought sheets in this beat.
+    fn serve(
+        &mut self,
+        account: &Arc<Account>,
+        link: &Sender,
+        frame: &[u8],
+        least_age: impl FnOnce() -> Duration,
+        has_submitted: &mut bool,
+    ) -> bool;
+}
+
 /// What the rest of the worker sees of the loop.
 #[derive(Default)]
 pub struct Door {
     tray: Mutex<Tray>,
     /// Has the loop think again about when to read.
     bell: Notify,
-    pub(super) sweeps: Arc<Sweeps>,
+    sweeps: Arc<Sweeps>,
 }
 
 /// What waits for the next batch.
@@ -113,7 +146,7 @@ impl Door {
     }
 
     /// Adds sheets to the next batch.
-    pub(super) fn put(&self, shard: Shard, submission: Submission, now: Instant) {
+    pub fn put(&self, shard: Shard, submission: Submission, now: Instant) {
         let mut tray = self.tray.lock();
         let sender = (submission.account.deployment, submission.account.party);
         if let Some((previous, sent)) = tray.latest_sender.replace((sender, now))
@@ -122,7 +155,7 @@ impl Door {
             tray.other_sent = sent;
         }
         tray.sheets += submission.sheets.len();
-        tray.weight_bytes += bidder::weight_bytes(&submission.sheets);
+        tray.weight_bytes += weight_bytes(&submission.sheets);
         tray.submissions.entry(shard).or_default().push(submission);
         if tray.is_watched || tray.is_full() {
             self.bell.notify_one();
@@ -130,7 +163,7 @@ impl Door {
     }
 
     /// Has the next batch leave without waiting for the beat.
-    pub(super) fn hurry(&self) {
+    pub fn hurry(&self) {
         let mut tray = self.tray.lock();
         if !tray.submissions.is_empty() {
             tray.is_wanted_empty = true;
@@ -150,6 +183,12 @@ impl Door {
         self.sweeps.begin(now).map(drop)
     }
 
+    /// For a link that is new.
+    pub fn requests_of(&self, receiver: Receiver, now: Instant) -> Requests {
+        let progress = self.sweeps.follow(now);
+        Requests { receiver, progress }
+    }
+
     /// Whether a sweep is kept waiting until the next pass.
     fn is_pass_awaited(&self) -> bool {
         self.sweeps.want_pass() || self.tray.lock().has_awaited_link()
@@ -162,7 +201,7 @@ impl Door {
     }
 
     /// Has the door serve a link for as long as it can.
-    pub(super) async fn lend(
+    pub async fn lend(
         &self,
         requests: Requests,
         sender: &Sender,
@@ -234,14 +273,18 @@ impl Drop for CloseOnDrop<'_> {
     }
 }
 
-pub(super) async fn run(gateway: Arc<Gateway>) {
-    let worker = &gateway.worker;
-    let door = &worker.door;
+/// Each pass gets a new `clerk`, who is told whether it is a sweep. `take` gets each shard's batch.
+pub async fn run<C: Clerk>(
+    door: &Door,
+    host: &Host,
+    clerk: impl Fn(bool) -> C,
+    take: impl Fn(Shard, Vec<Submission>),
+) {
     let mut links = LinkSet::default();
     let mut slice_bytes = 0;
     loop {
-        until_batch_is_due(&gateway, &mut links).await;
-        let began = worker.host.now();
+        until_batch_is_due(door, host, &mut links).await;
+        let began = host.now();
         let is_sweep = door.sweeps.begin_pass();
         let lent = {
             let mut tray = door.tray.lock();
@@ -252,15 +295,15 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
         for (requests, loan) in lent {
             links.insert(requests.receiver, loan);
         }
-        let quick = bidder::QuickService::new(&gateway, is_sweep);
-        read_links(&gateway, &mut links, quick, &mut slice_bytes).await;
+        let quick = clerk(is_sweep);
+        read_links(door, host, &mut links, quick, &mut slice_bytes).await;
         let swept = door.sweeps.end_pass();
-        let has_sheets = hand_over(&gateway);
+        let has_sheets = hand_over(door, &take);
         for sweep in swept {
             sweep.finish();
         }
         if has_sheets && door.tray.lock().interval(began).is_none() {
-            let mut gathering = worker.host.sleep_until(began + GATHERING);
+            let mut gathering = host.sleep_until(began + GATHERING);
             while !door.is_pass_awaited() {
                 tokio::select! {
                     biased;
@@ -272,9 +315,7 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
     }
 }
 
-async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
-    let host = &gateway.worker.host;
-    let door = &gateway.worker.door;
+async fn until_batch_is_due(door: &Door, host: &Host, links: &mut LinkSet<Loan>) {
     // It only comes nearer, so a clock that is set back delays no batch.
     let mut beat = Instant::NEVER;
     if door.is_pass_awaited() || door.tray.lock().is_full() {
@@ -304,13 +345,12 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
 }
 
 async fn read_links(
-    gateway: &Arc<Gateway>,
+    door: &Door,
+    host: &Host,
     links: &mut LinkSet<Loan>,
-    mut quick: bidder::QuickService<'_>,
+    mut quick: impl Clerk,
     slice_bytes: &mut usize,
 ) {
-    let door = &gateway.worker.door;
-    let host = &gateway.worker.host;
     let began = host.now();
     let ready = links.take_ready();
     if !ready.is_empty() {
@@ -325,7 +365,7 @@ async fn read_links(
             && let Some((receiver, loan)) = links.remove(slot)
         {
             let served_until = match unserved {
-                Some(_) => arrival(&gateway.worker, receiver.least_age()),
+                Some(_) => arrival(host, receiver.least_age()),
                 None => began,
             };
             let progress = door.sweeps.follow(served_until);
@@ -345,7 +385,7 @@ async fn read_links(
 /// `Ready` if the link must go back to its task, with the frame that is left to serve.
 fn read_link(
     link: &mut Member<Loan>,
-    quick: &mut bidder::QuickService,
+    quick: &mut impl Clerk,
     bytes: &mut usize,
 ) -> Poll<Option<Bytes>> {
     let mut has_submitted = false;
@@ -377,10 +417,9 @@ fn read_link(
 }
 
 /// Says whether there were any sheets.
-fn hand_over(gateway: &Gateway) -> bool {
-    let worker = &gateway.worker;
+fn hand_over(door: &Door, take: impl Fn(Shard, Vec<Submission>)) -> bool {
     let batches = {
-        let mut tray = worker.door.tray.lock();
+        let mut tray = door.tray.lock();
         tray.sheets = 0;
         tray.weight_bytes = 0;
         tray.is_wanted_empty = false;
@@ -388,10 +427,7 @@ fn hand_over(gateway: &Gateway) -> bool {
     };
     let has_sheets = !batches.is_empty();
     for (shard, batch) in batches {
-        match worker.server(shard.window.deployment, shard.index) {
-            Some(server) => server.submit(shard.window, batch),
-            None => worker.put_off(batch),
-        }
+        take(shard, batch);
     }
     has_sheets
 }
