@@ -36,7 +36,7 @@ TRAFFIC = {
     "sparse": {"auctions": 8_000, "carriers": 160, "shippers": 480, "bids": 5, "sheets": 2_000},
 }
 SCALED = ("auctions", "carriers", "shippers")
-# A party has seven links and three journals, and `bulkhead load` keeps an eighth of its files for other things.
+# A party has seven links and three journals, and `bulkhead-lab load` keeps an eighth of its files for other things.
 FILES_A_PARTY = 12
 # `usage` looks at samples that are this far apart.
 USAGE_S = 2
@@ -101,8 +101,7 @@ def prepare(args: Namespace) -> None:
         shutil.rmtree(site)
     site.mkdir(parents=True)
     shutil.copy(args.program, site / "bulkhead")
-    if args.lying:
-        shutil.copy(args.program.with_name("bulkhead-lab"), site)
+    shutil.copy(args.program.with_name("bulkhead-lab"), site)
     shutil.copy(args.rule, site / "lane.bh")
     operators = [word for hosts in workers for word in ("--operator", ",".join(hosts))]
     configure = [site / "bulkhead", "configure", site / "files", "--port", str(args.port), "--memory", args.memory, *operators]
@@ -164,13 +163,19 @@ def sample(machine: Machine, args: Namespace) -> None:
             time.sleep(SAMPLE_S)
 
 
+def load_generator(site: Path) -> Path:
+    """The program that has `load` and `merge`. In the releases that we compare with, that is `bulkhead` itself."""
+    has_them = subprocess.run([site / "bulkhead-lab", "load", "--help"], capture_output=True, check=False).returncode == 0
+    return site / ("bulkhead-lab" if has_them else "bulkhead")
+
+
 def play(machine: Machine, args: Namespace) -> None:
     if not machine.is_player:
         return
     players = machine.plan["players"]
-    # For a workload's parties, `bulkhead load` starts as many processes as it takes.
+    # For a workload's parties, `bulkhead-lab load` starts as many processes as it takes.
     market, processes = ({"workload": args.workload}, 1) if args.workload else generated_market(args, len(players))
-    command = [machine.site / "bulkhead", "load", machine.site / "lane.bh", "--cluster", machine.home / "files/cluster.toml", "--name", "large"]
+    command = [load_generator(machine.site), "load", machine.site / "lane.bh", "--cluster", machine.home / "files/cluster.toml", "--name", "large"]
     command += ["--window", args.window, "--any-network", "--shards", machine.plan["workers"]]
     command += [*(f"--{key}={size}" for key, size in market.items()), *args.more]
     # The allocator would give its free pages back after a second, and a rush would wait for fresh ones.
@@ -185,7 +190,7 @@ def play(machine: Machine, args: Namespace) -> None:
 
 
 def generated_market(args: Namespace, players: int) -> tuple[Json, int]:
-    """The sizes to give `bulkhead load`, and how many processes each host needs for its parties."""
+    """The sizes to give `bulkhead-lab load`, and how many processes each host needs for its parties."""
     sizes = {key: round(size * args.times) if key in SCALED else size for key, size in TRAFFIC[args.traffic].items()}
     sizes["bids"] = args.bids or sizes["bids"]
     files = FILES_A_PARTY * math.ceil((sizes["carriers"] + sizes["shippers"]) / players + 2)
@@ -193,7 +198,7 @@ def generated_market(args: Namespace, players: int) -> tuple[Json, int]:
 
 
 def watch(machine: Machine, args: Namespace) -> None:
-    """Prints when each of the first process's lines appeared, which not every release of `bulkhead load` says itself."""
+    """Prints when each of the first process's lines appeared, which not every release of `bulkhead-lab load` says itself."""
     name = next(iter(machine.processes("load-*")))
     seen = 0
     while True:
@@ -304,7 +309,7 @@ def check_results(site: Path, players: list[Json]) -> Json | None:
     with tempfile.TemporaryDirectory() as folder:
         for index, part in enumerate(part for player in players for part in player["slices"]):
             Path(folder, f"{index}.json").write_text(json.dumps(part))
-        merged = subprocess.run([site / "bulkhead", "merge", *Path(folder).iterdir()], stdout=subprocess.PIPE, check=False)
+        merged = subprocess.run([load_generator(site), "merge", *Path(folder).iterdir()], stdout=subprocess.PIPE, check=False)
     return json.loads(merged.stdout) if merged.returncode == 0 else None
 
 
@@ -385,14 +390,14 @@ def parser() -> argparse.ArgumentParser:
     added.add_argument("--spares", type=int, default=0, help="so many more for each operator, which stand by")
     fault = added.add_mutually_exclusive_group()
     fault.add_argument("--dead", type=int, default=0, help="so many operators, the last ones, get one host each, and die once the rule is deployed")
-    fault.add_argument("--lying", type=int, default=0, help="so many operators, the last ones, lie. It needs `bulkhead-lab` beside the program")
+    fault.add_argument("--lying", type=int, default=0, help="so many operators, the last ones, lie.")
     added.add_argument("--control-apart", action="store_true", help="give each control node a host, and not its first worker's")
-    added.add_argument("--program", type=Path, default=ROOT / "target/release/bulkhead")
+    added.add_argument("--program", type=Path, default=ROOT / "target/release/bulkhead", help="with `bulkhead-lab` beside it")
     added.add_argument("--rule", type=Path, default=ROOT / "examples/lane.bh", help="lane.bh, of the program's release")
     added.add_argument("--memory", default="8GiB", help="for each worker")
     added.add_argument("--port", type=int, default=7000)
     on_hosts(start, help="start the nodes, on empty disks; needed before each play, on the load's hosts too")
-    added = on_hosts(play, help="start the load, and return at once; whatever follows `--` goes to `bulkhead load`")
+    added = on_hosts(play, help="start the load, and return at once; whatever follows `--` goes to `bulkhead-lab load`")
     market = added.add_mutually_exclusive_group(required=True)
     market.add_argument("--times", type=float, help="the size of the whole market, in Tidewaters")
     market.add_argument("--workload", type=Path, help="a workload's folder, which the load's hosts and `merge` all find at this path")

@@ -13,29 +13,31 @@ macro_rules! eprintln {
     }};
 }
 
-mod access;
+pub mod access;
 mod agent_calls;
 mod application;
 mod cold_store;
 pub mod commands;
 mod core_files;
-mod deployment;
+pub mod deployment;
 mod device;
 mod disk_room;
 pub mod files;
+mod help;
 pub mod home;
 mod links;
 mod memory_room;
-mod network;
+pub mod network;
 mod node;
 mod playground;
 mod rule;
 mod supervisor;
 mod tables;
 mod testing;
-mod values;
+pub mod values;
 
 use bulkhead_protocol::genesis::FORMAT;
+use clap::{CommandFactory, FromArgMatches};
 use std::{io, process::ExitCode, sync::LazyLock};
 use tracing_subscriber::EnvFilter;
 
@@ -44,14 +46,6 @@ use tracing_subscriber::EnvFilter;
 pub use mimalloc::MiMalloc as Allocator;
 
 const RETIRED: u8 = 3;
-
-const FIRST_STEPS: &str = "\
-Where to start:
-  to see it work     bulkhead demo
-  to write a rule    bulkhead new, check, test and explain      docs/tutorial.md
-  to bid             bulkhead demo --serve, then agent          docs/bidding.md
-  to join a market   bulkhead account                           docs/accounts.md
-  to be an operator  bulkhead configure, status and admin       docs/deployment.md";
 
 /// Operators compare the hashes of their circuits. Those take a while to work out, and clap wants
 /// this text before every command.
@@ -65,10 +59,19 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 
 /// Sealed-bid auctions with no trusted auctioneer.
 #[derive(Debug, clap::Parser)]
-#[command(name = "bulkhead", version = VERSION.as_str(), after_help = FIRST_STEPS)]
+#[command(name = "bulkhead", version = VERSION.as_str())]
 pub struct Arguments {
     #[command(subcommand)]
     pub command: commands::Command,
+}
+
+impl Arguments {
+    /// Reads this process's arguments. It exits if they are wrong, or ask for help.
+    pub fn read() -> Self {
+        let matches = help::with_groups(Self::command()).try_get_matches();
+        let arguments = matches.and_then(|mut matches| Self::from_arg_matches_mut(&mut matches));
+        arguments.unwrap_or_else(|error| help::with_directions(error).exit())
+    }
 }
 
 /// Logs to standard error. `BULKHEAD_LOG` says how much, and `BULKHEAD_LOG_FORMAT=json` in what
@@ -100,7 +103,7 @@ fn print(text: impl std::fmt::Display) -> anyhow::Result<()> {
     )?)
 }
 
-fn print_line(line: impl std::fmt::Display) -> anyhow::Result<()> {
+pub fn print_line(line: impl std::fmt::Display) -> anyhow::Result<()> {
     print(format_args!("{line}\n"))
 }
 

@@ -6,7 +6,6 @@
 //! - [`run`] puts the two together, and writes the [`history`], the [`report`], and the public
 //!   record, which [`bulkhead_audit`] checks.
 //! - [`staffing`] says how many processes a run needs to stay within the limit on open files.
-//! - A [`slice`](mod@slice) is one machine's share of a generated load.
 
 pub mod history;
 pub mod local;
@@ -14,5 +13,4 @@ pub mod play;
 mod progress;
 pub mod report;
 pub mod run;
-pub mod slice;
 pub mod staffing;

@@ -1,5 +1,5 @@
 use bulkhead::commands::{control, folder, keygen, player, worker};
-use bulkhead_lab::{cheaters::Credulity, day, hostile, relay, run, simulate};
+use bulkhead_lab::{cheaters::Credulity, day, hostile, load, relay, run, simulate};
 use clap::Parser;
 use std::{process::ExitCode, time::Duration};
 
@@ -12,6 +12,8 @@ static ALLOCATOR: bulkhead::Allocator = bulkhead::Allocator;
 enum Command {
     Run(Box<run::Arguments>),
     Simulate(simulate::command::Arguments),
+    Load(Box<load::Arguments>),
+    Merge(load::merge::Arguments),
     Hostile(hostile::Arguments),
     Relay(relay::Arguments),
     Day(day::Arguments),
@@ -38,7 +40,7 @@ enum Command {
         #[command(flatten)]
         product: player::Arguments,
         /// How long all that a bidder sends takes to arrive
-        #[arg(long)]
+        #[arg(long, default_value_t = 0)]
         delay_us: u64,
     },
 }
@@ -51,6 +53,8 @@ fn main() -> ExitCode {
     bulkhead::exit_code(match command {
         Command::Run(arguments) => run::run(*arguments),
         Command::Simulate(arguments) => simulate::command::run(arguments),
+        Command::Load(arguments) => load::run(*arguments),
+        Command::Merge(arguments) => load::merge::run(arguments),
         Command::Hostile(arguments) => hostile::run(arguments),
         Command::Relay(arguments) => relay::run(arguments),
         Command::Day(arguments) => day::run(arguments),

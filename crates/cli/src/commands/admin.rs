@@ -49,7 +49,7 @@ use tokio::sync::Notify;
 /// How long to wait before the log is read again.
 const POLL: Duration = Duration::from_millis(50);
 
-/// Deploy programs, admit bidders, list auctions and set the schedule
+/// Deploy rules, admit bidders, list auctions and set the schedule
 ///
 /// A change is made once five operators' administrators have run the same command, with the same
 /// arguments, or have approved it by its id. Each command waits for that.

@@ -6,7 +6,7 @@ use bulkhead_audit::{Findings, PublicRecord, ThinlyHeld, Unvouched};
 use bulkhead_protocol::genesis::Cluster;
 use std::{io::Write, path::PathBuf};
 
-/// Check a record: certificates, order, agreed sets and evidence
+/// Check the record of a market's rounds: signatures, order, bids that counted and evidence
 ///
 /// With DIR it works offline, and every byte of DIR/record/ must follow from the operators'
 /// signatures. With --live it fetches the record from the running cluster.

@@ -5,7 +5,7 @@ use bulkhead_primitives::{Committee, OperatorId, PublicKey};
 use bulkhead_protocol::operator::Policy;
 use std::{collections::BTreeMap, path::PathBuf};
 
-/// Write the files of a cluster on named hosts, and print what to run on each
+/// Write the files of all operators at once, and print what to run on each host
 ///
 /// Each line has a host and a command. The `folder` commands come first, and are run once. The rest
 /// start the nodes.

@@ -33,7 +33,7 @@ const RIVAL_BIDS: u32 = 6;
 const SECONDS_IN_A_DAY: u64 = 24 * 60 * 60;
 const PERIOD: Duration = Duration::from_secs(60);
 
-/// Clear one round of made-up freight auctions on this machine, and check it
+/// See it work: run a round of made-up freight auctions, or bid in them with --serve
 ///
 /// Starts seven operators, has 40 carriers and 600 shippers send about 400,000 sealed bids to 2,000
 /// auctions under the rule examples/lane.bh, and compares every result with that of the same rule

@@ -2,7 +2,7 @@ use crate::access::Operators;
 use anyhow::{Context, Result};
 use bulkhead_protocol::admin::Request;
 
-/// Move every shard off one of an operator's workers, so that it can be stopped
+/// Move all work off one of your workers, so that it can be stopped
 ///
 /// It returns once the shards have gone to its siblings and are served there. A shard moves only
 /// while five other operators serve it. The order stands if this command is interrupted.

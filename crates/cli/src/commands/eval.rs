@@ -3,7 +3,7 @@ use anyhow::{Context, Result};
 use bulkhead_workload::{Lots, ResultRow, evaluate_under};
 use std::path::PathBuf;
 
-/// Run a program in plaintext, on this machine alone, and print a line of JSON for each auction
+/// Work out a rule's results in the clear, as a line of JSON for each auction
 ///
 /// This is what the program means: a cluster must give the same. Labels are not checked; `check`
 /// does that.

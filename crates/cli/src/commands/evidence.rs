@@ -17,7 +17,7 @@ use std::{
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Check a file of evidence against operators, or first fetch it from the log
+/// Fetch or check the proof that an operator has cheated
 ///
 /// The file holds the cheaters' own signatures and no secret. Anyone who has the cluster's file can
 /// check it, offline.

@@ -10,8 +10,9 @@ use bulkhead_deployment::cost::{self, FORECAST_ERROR};
 use bulkhead_engine::Engine;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-/// Say who learns what and who can sway it, which mechanism holds each variable, and what a round
-/// will cost.
+/// Say who learns what under a rule, and what a round will cost
+///
+/// It also says who can sway each result, and which mechanism holds each variable.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program, such as examples/lane.bh.

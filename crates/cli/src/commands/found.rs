@@ -9,7 +9,7 @@ use std::{
 const PAUSE: Duration = Duration::from_millis(300);
 const TIME_MAX: Duration = Duration::from_secs(600);
 
-/// Found a new cluster although some operator holds up the first ceremony
+/// Start a new cluster without an operator who holds it up
 ///
 /// `bulkhead status` shows each control node's code. The administrators tell each other theirs, and
 /// five or more give this command with all of them, in any order.

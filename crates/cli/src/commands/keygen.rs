@@ -1,7 +1,7 @@
 use crate::files;
 use std::path::PathBuf;
 
-/// Make an identity key for an operator, an administrator or a bidder
+/// Make a key, or show the public half of one
 ///
 /// The secret half goes into a new file, which is the one thing to back up. The public half is
 /// printed.

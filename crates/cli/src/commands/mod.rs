@@ -21,9 +21,7 @@ pub mod folder;
 mod found;
 mod generate;
 pub mod keygen;
-mod load;
 mod lsp;
-mod merge;
 mod new;
 pub mod player;
 mod refound;
@@ -39,18 +37,32 @@ mod verify;
 mod vouch;
 pub mod worker;
 
+/// The subcommands that one kind of user needs, under a heading of `bulkhead --help`.
+pub(crate) struct Group {
+    pub heading: &'static str,
+    /// The page of the manual that explains them.
+    pub page: &'static str,
+    pub names: &'static [&'static str],
+}
+
 macro_rules! subcommands {
-    ($($variant:ident => $module:ident,)*) => {
+    ($($heading:literal, $page:literal { $($variant:ident => $module:ident,)* })*) => {
         #[derive(Debug, clap::Subcommand)]
         pub enum Command {
-            $($variant($module::Arguments),)*
+            $($($variant($module::Arguments),)*)*
         }
+
+        pub(crate) const GROUPS: &[Group] = &[$(Group {
+            heading: $heading,
+            page: $page,
+            names: &[$(stringify!($module)),*],
+        }),*];
 
         impl Command {
             pub fn run(self) -> anyhow::Result<()> {
                 crate::core_files::forbid();
                 match self {
-                    $(Self::$variant(arguments) => $module::run(arguments),)*
+                    $($(Self::$variant(arguments) => $module::run(arguments),)*)*
                 }
             }
         }
@@ -58,50 +70,51 @@ macro_rules! subcommands {
 }
 
 subcommands! {
-    // For the author of a rule.
-    New => new,
-    Check => check,
-    Test => test,
-    Explain => explain,
-    Compile => compile,
-    Fmt => fmt,
-    Lsp => lsp,
-    Generate => generate,
-    Eval => eval,
-
-    // For trying a rule on one machine.
-    Demo => demo,
-    Run => run,
-    Audit => audit,
-    Up => up,
-    Load => load,
-    Merge => merge,
-    Player => player,
-
-    // For a bidder.
-    Account => account,
-    Agent => agent,
-    Bidder => bidder,
-    Shipper => shipper,
-    Verify => verify,
-
-    // For an operator.
-    Admin => admin,
-    Registrar => registrar,
-    Configure => configure,
-    Keygen => keygen,
-    Folder => folder,
-    Worker => worker,
-    Control => control,
-    Status => status,
-    Vouch => vouch,
-    Drain => drain,
-    Renew => renew,
-    Roster => roster,
-    Evidence => evidence,
-    Found => found,
-    Refound => refound,
-
-    // For the shell.
-    Completions => completions,
+    "Trying it on one machine", "docs/install.md" {
+        Demo => demo,
+        Up => up,
+        Run => run,
+        Player => player,
+        Completions => completions,
+    }
+    "Writing rules", "docs/tutorial.md" {
+        New => new,
+        Check => check,
+        Test => test,
+        Explain => explain,
+        Fmt => fmt,
+        Generate => generate,
+        Eval => eval,
+        Compile => compile,
+        Lsp => lsp,
+    }
+    "Trading", "docs/bidding.md" {
+        Account => account,
+        Agent => agent,
+        Bidder => bidder,
+        Shipper => shipper,
+    }
+    "Operating your own machines", "docs/runbook.md" {
+        Configure => configure,
+        Keygen => keygen,
+        Folder => folder,
+        Control => control,
+        Worker => worker,
+        Status => status,
+        Drain => drain,
+        Vouch => vouch,
+        Roster => roster,
+    }
+    "Administering the market, with the other operators", "docs/runbook.md" {
+        Admin => admin,
+        Registrar => registrar,
+        Renew => renew,
+        Found => found,
+        Refound => refound,
+    }
+    "Auditing", "docs/runbook.md#auditing" {
+        Verify => verify,
+        Audit => audit,
+        Evidence => evidence,
+    }
 }

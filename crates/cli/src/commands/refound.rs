@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// Go on after three or four lost disks, or carry a cluster of format 11 or 12 over to this release
+/// Go on after three or four lost disks, or convert an earlier release's data
 ///
 /// The operators stop their nodes, and each runs `report`, `plan`, `sign` and `finish`. Between the steps
 /// they give each other the files in the exchange folder. Those hold no seed and no readable bid. Any

@@ -19,7 +19,9 @@ use bulkhead_protocol::{
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
-/// Accept applications for accounts and suspend carriers, as the registrar that the administrators have named
+/// Accept applications for accounts, and suspend carriers
+///
+/// This is for the registrar that the administrators have named.
 ///
 /// The folder comes from `bulkhead bidder HOME init`, which prints the key for `bulkhead admin registrar`. What is
 /// printed is JSON, a line at a time.

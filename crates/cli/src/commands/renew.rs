@@ -2,7 +2,7 @@ use crate::access::Operators;
 use anyhow::Result;
 use bulkhead_protocol::admin::Request;
 
-/// Call for new seeds now, without waiting for the epoch to end
+/// Ask for the operators' shared secrets, the seeds, to be replaced now
 ///
 /// The others join in once three operators have called, and the ceremony waits ten seconds for all
 /// seven before any five will do. The new seeds are used from the next round to open. `bulkhead

@@ -27,7 +27,7 @@ use std::{
 /// A workload is played whole, however much memory that takes.
 const UNLIMITED_MIB: u64 = 1 << 30;
 
-/// Play a workload through real clients, on a cluster of real processes
+/// Play a folder of bids through a cluster of real processes, and report on it
 ///
 /// Starts the operators on this machine, deploys the program, sends every bid from its party's own
 /// client, and stops the operators. DIR gets results.jsonl, agreed/, history.jsonl, record/ and
@@ -107,7 +107,7 @@ pub struct Options {
     check: Check,
 }
 
-// How the parties of a `run` or a `load` behave.
+// How the parties of a `run` or a `bulkhead-lab load` behave.
 #[derive(Debug, clap::Args)]
 pub struct Habits {
     /// Have each client choose its versions, as an agent does. The workload's give only the order
@@ -299,7 +299,7 @@ impl Options {
     }
 }
 
-pub(super) fn warn_of_turns(shortage: &anyhow::Error) {
+pub fn warn_of_turns(shortage: &anyhow::Error) {
     eprintln!(
         "warning: {shortage}. The less busy parties will take turns, and their bids may be late."
     );

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Show how operators are doing: peers, rounds, workers, triples and blamed cheaters
+/// Show how your nodes, the other operators and the rounds are doing
 ///
 /// It asks every operator for which it has the administrator's key, and fails unless all of them
 /// are ready and no rule's rounds are stopped.

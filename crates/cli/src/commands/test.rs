@@ -19,7 +19,9 @@ const DRAWS: u64 = 16;
 const CLUSTER_MEMBERS_MAX: u32 = 1_000;
 const CLUSTER_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Run a rule's tests: cases with the results that they must have, and properties of random bids
+/// Run a rule's tests
+///
+/// Those are cases with the results that they must have, and properties of random bids.
 ///
 /// The tests of lane.bh are in lane.test.toml, which docs/testing.md describes. Labels are not
 /// checked; `check` does that. The exit code is 0 only if every test passes.

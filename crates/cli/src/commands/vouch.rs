@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 const PAUSE: Duration = Duration::from_millis(300);
 const TIME_MAX: Duration = Duration::from_secs(60);
 
-/// Tell a rebooted node that its disk is current, so that it goes on while others are away
+/// Tell a rebooted node that its disk is no old copy, so that it stops waiting
 ///
 /// After a reboot, nothing on a machine shows that its disk is not an old copy. If too few
 /// operators are there to make up for that, the node waits, and `bulkhead status` and its log show

@@ -174,6 +174,26 @@ fn an_example_runs_on_made_up_bids_that_replace_no_others() {
 }
 
 #[test]
+fn the_help_lists_every_command_once_in_a_short_line() {
+    let help = bulkhead("--help", &[]).succeeds();
+    let all = bulkhead::Arguments::command();
+    for command in all.get_subcommands() {
+        let start = format!("  {} ", command.get_name());
+        let lines = Vec::from_iter(help.lines().filter(|line| line.starts_with(&start)));
+        assert_eq!(lines.len(), usize::from(!command.is_hide_set()), "{start}");
+        assert!(lines.iter().all(|line| line.len() <= 110), "{lines:?}");
+    }
+}
+
+#[test]
+fn whoever_asks_for_a_command_of_the_lab_is_sent_there() {
+    let output = bulkhead("load lane.bh --name big", &[]).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.contains("Run `bulkhead-lab load` with"), "{said}");
+}
+
+#[test]
 fn every_argument_has_help() {
     let mut commands = vec![bulkhead::Arguments::command()];
     while let Some(command) = commands.pop() {

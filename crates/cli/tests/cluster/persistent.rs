@@ -5,7 +5,6 @@ use crate::{
     run::{central, lines, small},
     success,
 };
-use bulkhead_devnet::report::RunReport;
 use bulkhead_primitives::Party;
 use bulkhead_workload::{Lots, ResultRow, Tidewater, Workload, evaluate_under};
 use serde_json::{Value as Json, json};
@@ -143,7 +142,7 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
 }
 
 #[test]
-fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
+fn a_running_cluster_takes_a_workload() {
     let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
     let (dir, lane) = (dir.path(), example("lane"));
     let (cluster, workload, out) = (
@@ -168,74 +167,6 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
         lines::<ResultRow>(&fs::read_to_string(out.join("results.jsonl")).unwrap()),
         lines(&expected)
     );
-
-    let reports = [dir.join("0.json"), dir.join("1.json")];
-    let sizes = "--window 1 --rounds 2 --auctions 9 --bids 10 --carriers 5 --shippers 7";
-    together((0..2).map(|slice| {
-        let words =
-            format!("load {{}} --cluster {{}} --name load --slice {slice}/2 --out {{}} {sizes}");
-        bulkhead(&words, &[&lane, &cluster, &reports[slice]])
-    }));
-    let merged: RunReport =
-        serde_json::from_str(&bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds())
-            .unwrap();
-    assert_eq!(merged.auctions, 18);
-    assert!(
-        bulkhead("merge {}", &[&reports[0]])
-            .fails()
-            .contains("slice 1 is missing")
-    );
-
-    let sizes = "--window 2 --auctions 30 --bids 10 --carriers 5 --shippers 7 --posted";
-    together((0..2).map(|slice| {
-        let words =
-            format!("load {{}} --cluster {{}} --name posted --slice {slice}/2 --out {{}} {sizes}");
-        bulkhead(&words, &[&lane, &cluster, &reports[slice]])
-    }));
-    let merged = bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds();
-    let merged: RunReport = serde_json::from_str(&merged).unwrap();
-    assert_eq!(merged.auctions, 30);
-
-    // With so few open files, each slice needs other processes to play its parties.
-    let crowded = dir.join("crowded");
-    let words = "generate {} --out {} --rounds 1 --auctions 80 --bids 5 --members 30";
-    bulkhead(words, &[&lane, &crowded]).succeeds();
-    together((0..2).map(|slice| {
-        let words = format!(
-            "load {{}} --cluster {{}} --name crowded --slice {slice}/2 --out {{}} --workload {{}} --window 8 --posted --any-network"
-        );
-        let load = bulkhead(&words, &[&lane, &cluster, &reports[slice], &crowded]);
-        let mut limited = Command::new("sh");
-        limited.args(["-c", r#"ulimit -n 256 && exec "$@""#, "sh"]);
-        limited.arg(load.get_program()).args(load.get_args());
-        limited
-    }));
-    let merged = bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds();
-    let merged: RunReport = serde_json::from_str(&merged).unwrap();
-    let whole = Workload::read(&crowded, &small("lane").interface).unwrap();
-    assert_eq!(merged.auctions, 80);
-    assert_eq!(merged.bids_sent, whole.rows.len() as u64);
-}
-
-#[test]
-fn under_real_quotas_one_slice_of_a_load_admits_the_parties_of_all() {
-    let (_turn, dir) = (Turn::take(), TempDir::new().unwrap());
-    let (dir, lane) = (dir.path(), example("lane"));
-    let cluster = dir.join("cluster.toml");
-    let _up = Running::up(bulkhead("up {}", &[&dir]));
-    let reports = [dir.join("0.json"), dir.join("1.json")];
-    let sizes = "--window 4 --auctions 30 --bids 10 --carriers 5 --shippers 7";
-    together((0..2).map(|slice| {
-        let words = format!(
-            "load {{}} --cluster {{}} --name load --slice {slice}/2 --out {{}} {sizes} --posted --real-quotas --any-network"
-        );
-        bulkhead(&words, &[&lane, &cluster, &reports[slice]])
-    }));
-    let merged = bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds();
-    let merged: RunReport = serde_json::from_str(&merged).unwrap();
-    assert_eq!(merged.auctions, 30);
-    let limits = bulkhead("admin --cluster {} limit load", &[&cluster]).succeeds();
-    assert!(limits.contains("in 8192 MiB of memory"), "{limits}");
 }
 
 /// Writes each party's bids as a CSV file, and gives the commands that upload them.

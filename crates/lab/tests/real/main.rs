@@ -3,5 +3,6 @@
 
 #![cfg(test)]
 
+mod load;
 mod network;
 mod processes;

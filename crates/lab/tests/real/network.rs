@@ -1,5 +1,6 @@
 //! The product's commands, against real operators that are 60 ms apart.
 
+use crate::load::{failure_of, lab_in};
 use bulkhead_client::Admin;
 use bulkhead_devnet::local::{Launcher, Layout, LocalCluster, Size, make_key};
 use bulkhead_host::{LinkKind, Runtime, Threads};
@@ -78,8 +79,9 @@ fn no_command_compiles_for_a_local_network_when_the_operators_are_far_apart() {
     assert!(
         refusal(&format!("admin deploy {LANE} --for-rtt-ms 59")).contains("Pass --for-mbit 1000")
     );
-    let slice = format!("load {LANE} --name sliced --slice 0/2 --window 5 --out {here}/slice.json");
-    assert!(refusal(&slice).contains("Pass --for-rtt-ms "));
+    let slice = format!("load {LANE} --name sliced --slice 0/2 --window 5 --out slice.json");
+    let sliced = lab_in(folder, &format!("{slice} --cluster cluster.toml"));
+    assert!(failure_of(sliced).contains("Pass --for-rtt-ms "));
 
     // Five administrators, each of whom sees only its own operator's measurement, approve one hash.
     thread::scope(|scope| {

@@ -108,10 +108,10 @@ fn play(
 #[test]
 fn carriers_bid_in_every_slice_and_a_wrong_result_there_is_found() {
     let rules = [
-        include_str!("../../../../examples/lane.bh"),
-        include_str!("../../../../examples/capacity.bh"),
-        include_str!("../../../../examples/market.bh"),
-        include_str!("../../../../examples/tender.bh"),
+        include_str!("../../../../../examples/lane.bh"),
+        include_str!("../../../../../examples/capacity.bh"),
+        include_str!("../../../../../examples/market.bh"),
+        include_str!("../../../../../examples/tender.bh"),
     ];
     let folder = tempfile::TempDir::new().unwrap();
     let both_kinds = |source| {

@@ -1,9 +1,9 @@
-use crate::files;
+use super::slice::SliceReport;
 use anyhow::{Context, Result};
-use bulkhead_devnet::slice::SliceReport;
+use bulkhead::{files, print_line};
 use std::path::PathBuf;
 
-/// Add up the reports of `bulkhead load`, and print a report.json for the whole load
+/// Add up the reports of `bulkhead-lab load`, and print a report.json for the whole load
 ///
 /// It fails if a slice is missing or any result was wrong.
 #[derive(Debug, clap::Args)]
@@ -23,5 +23,5 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .iter()
         .map(read)
         .collect::<Result<Vec<SliceReport>>>()?;
-    crate::print_line(serde_json::to_string_pretty(&SliceReport::merge(slices)?)?)
+    print_line(serde_json::to_string_pretty(&SliceReport::merge(slices)?)?)
 }

@@ -10,11 +10,11 @@ mod market;
 
 pub use market::Traffic;
 
-use crate::{
+use anyhow::{Context, Result, anyhow, ensure};
+use bulkhead_devnet::{
     play::{Company, PlayedRound, Round, Script},
     report::{Figures, RunReport, Waits},
 };
-use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_language::ir::Program;
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_protocol::circuits::Cost;
@@ -38,7 +38,7 @@ pub struct Load {
     pub whole: Traffic,
     /// At most the number of carriers, of shippers and of auctions.
     pub slices: u32,
-    /// See [`Play::posted`](crate::play::Play::posted).
+    /// See [`Play::posted`](bulkhead_devnet::play::Play::posted).
     pub posted: bool,
 }
 

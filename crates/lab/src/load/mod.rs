@@ -1,25 +1,31 @@
-use super::run::{Habits, warn_of_turns};
-use crate::{
+//! `bulkhead-lab load`: a market that is too large for one machine to play, cut into slices.
+
+pub mod merge;
+mod slice;
+
+use anyhow::{Context, Result};
+use bulkhead::{
     access,
+    commands::run::{Habits, warn_of_turns},
     deployment::{Compilation, Expectation},
     files,
     network::{Check, IfUndeclared},
+    print_line,
     values::seconds,
 };
-use anyhow::{Context, Result};
 use bulkhead_client::{Admin, CheckedSignatures};
 use bulkhead_devnet::{
     local,
     play::{Happening, Hiring, Play, PlayedRound, Script, clients_max, play},
     report::RunReport,
     run::client_threads,
-    slice::{Load, Slice, SliceReport, Traffic},
     staffing::{Demand, Workers},
 };
 use bulkhead_host::{Runtime, Threads, open_file_limit};
 use bulkhead_primitives::{Digest, SecretKey, Time};
 use bulkhead_protocol::genesis::Cluster;
 use bulkhead_workload::Tidewater;
+use slice::{Load, Slice, SliceReport, Traffic};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -31,7 +37,7 @@ use std::{
 ///
 /// Run it on each load machine with the same arguments but for --slice. The sizes are those of the
 /// whole load. The clock starts once all slices are connected, and no slice waits for the cluster
-/// from then on. The machines' clocks must agree. `bulkhead merge` adds up their reports and checks
+/// from then on. The machines' clocks must agree. `bulkhead-lab merge` adds up their reports and checks
 /// every result. A load of one slice is checked at once.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -266,16 +272,16 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     written.with_context(|| format!("cannot write {}", arguments.out.display()))?;
     runtime.block_on(played.retire())?;
     if of == 1 {
-        return crate::print_line(SliceReport::merge(vec![report])?);
+        return print_line(SliceReport::merge(vec![report])?);
     }
     let figures: Vec<_> = report
         .rounds
         .into_iter()
         .map(|round| round.figures)
         .collect();
-    crate::print_line(RunReport::of(&figures).with_cost(report.cost))?;
+    print_line(RunReport::of(&figures).with_cost(report.cost))?;
     eprintln!(
-        "The results are not checked until `bulkhead merge` has the reports of all {of} slices."
+        "The results are not checked until `bulkhead-lab merge` has the reports of all {of} slices."
     );
     Ok(())
 }
