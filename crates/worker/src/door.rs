@@ -5,7 +5,7 @@
 //! interval that any driver asks for. Beats are on the wall clock, so all operators cut the same
 //! batches, and one sighting of each peer covers a whole batch. A wrong clock costs only that saving.
 //!
-//! A link that has brought a sheet or fallen silent is lent to the door by its task (`bidder`). What comes on it then
+//! A link that has brought a sheet or fallen silent is lent to the door by its task (`gateway::requests`). What comes on it then
 //! waits in the kernel until the beat. The door gives the link back with the first request that is not
 //! small and quick, or that its party must wait for. So a conversation waits for one beat at most, and
 //! a flood takes no more than [`LINK_BYTES_A_BEAT`] of the door's time.
@@ -13,18 +13,23 @@
 //! There is no beat while a driver asks for none, as in the last second, or while only one party sends
 //! sheets, who may be waiting for each receipt. The door then wakes at the first packet.
 //!
-//! A sheet is in time if the door has read it before the close. So near a close all that can wait gives way while
-//! the door [is behind](Door::is_behind). After the close it [sweeps](Door::sweep) its links once more, for what
-//! the kernel shows to have come in time.
+//! A sheet is in time if it has reached the machine before the close, whenever it is read. The host
+//! [times the arrivals](bulkhead_host::Host::time_arrivals) around a close, and after it the door
+//! [sweeps](Door::sweep) all links for what has come in time.
 
-use super::{Account, Gateway, Room, bidder};
-use bulkhead_host::{LinkSet, Member, Receiver, Sender};
+mod sweep;
+
+pub use sweep::Progress;
+
+use crate::account::{Account, Room};
+use bulkhead_host::{Host, LinkSet, Member, Receiver, Sender};
 use bulkhead_primitives::{DeploymentId, Instant, Party, Shard};
 use bulkhead_protocol::sheet::Sheet;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, sync::Arc, task::Poll, time::Duration};
+use sweep::Sweeps;
 use tokio::sync::{Notify, oneshot};
 
 /// The least time from one batch to the next.
@@ -53,20 +58,51 @@ pub struct Submission {
     pub room: Room,
 }
 
+/// The incoming half of a bidder's link, while its task has it.
+pub struct Requests {
+    pub receiver: Receiver,
+    pub progress: Progress,
+}
+
+/// What the door gives back: the link, with the frame that it has read and not served.
+pub type Returned = (Requests, Option<Bytes>);
+
+/// The clock is read after the age, so a process that stands still between the two makes a sheet no earlier.
+pub fn arrival(host: &Host, least_age: Duration) -> Instant {
+    host.now() - least_age
+}
+
+pub fn weight_bytes(sheets: &[Sheet]) -> u64 {
+    sheets.iter().map(Sheet::weight_bytes).sum()
+}
+
+/// Serves the small and quick requests that one pass over the links brings.
+pub trait Clerk {
+    /// False if it has done nothing, and leaves the request to the link's task. `has_submitted` is
+    /// whether the link has brought sheets in this beat.
+    fn serve(
+        &mut self,
+        account: &Arc<Account>,
+        link: &Sender,
+        frame: &[u8],
+        least_age: impl FnOnce() -> Duration,
+        has_submitted: &mut bool,
+    ) -> bool;
+}
+
 /// What the rest of the worker sees of the loop.
 #[derive(Default)]
 pub struct Door {
     tray: Mutex<Tray>,
     /// Has the loop think again about when to read.
     bell: Notify,
-    /// Has it read at once, even if it has just done so.
-    sweep_bell: Notify,
+    sweeps: Arc<Sweeps>,
 }
 
 /// What waits for the next batch.
 #[derive(Default)]
 struct Tray {
-    links: Vec<(Receiver, Loan)>,
+    links: Vec<(Requests, Loan)>,
     submissions: BTreeMap<Shard, Vec<Submission>>,
     sheets: usize,
     weight_bytes: u64,
@@ -82,14 +118,12 @@ struct Tray {
     /// When a link last brought anything at all.
     last_heard: Instant,
     behind_until: Instant,
-    /// Who waits for the next pass over the links to end.
-    sweeps: Vec<oneshot::Sender<()>>,
 }
 
 struct Loan {
     account: Arc<Account>,
     sender: Sender,
-    back: oneshot::Sender<(Receiver, Option<Bytes>)>,
+    back: oneshot::Sender<Returned>,
 }
 
 /// A driver's wish for a beat, which lasts until it is dropped.
@@ -112,7 +146,7 @@ impl Door {
     }
 
     /// Adds sheets to the next batch.
-    pub(super) fn put(&self, shard: Shard, submission: Submission, now: Instant) {
+    pub fn put(&self, shard: Shard, submission: Submission, now: Instant) {
         let mut tray = self.tray.lock();
         let sender = (submission.account.deployment, submission.account.party);
         if let Some((previous, sent)) = tray.latest_sender.replace((sender, now))
@@ -121,7 +155,7 @@ impl Door {
             tray.other_sent = sent;
         }
         tray.sheets += submission.sheets.len();
-        tray.weight_bytes += bidder::weight_bytes(&submission.sheets);
+        tray.weight_bytes += weight_bytes(&submission.sheets);
         tray.submissions.entry(shard).or_default().push(submission);
         if tray.is_watched || tray.is_full() {
             self.bell.notify_one();
@@ -129,7 +163,7 @@ impl Door {
     }
 
     /// Has the next batch leave without waiting for the beat.
-    pub(super) fn hurry(&self) {
+    pub fn hurry(&self) {
         let mut tray = self.tray.lock();
         if !tray.submissions.is_empty() {
             tray.is_wanted_empty = true;
@@ -142,15 +176,22 @@ impl Door {
         now < self.tray.lock().behind_until
     }
 
-    /// Ends once the drivers have all that had been let in, and what was waiting in the door's sockets.
+    /// Ends once the drivers have all sheets that had reached this machine by now.
     ///
     /// It begins with the call. A pass that came between a close and its sweep would take what it finds for late.
-    pub fn sweep(&self) -> impl Future<Output = ()> + use<> {
-        let (done, swept) = oneshot::channel();
-        self.tray.lock().sweeps.push(done);
-        self.bell.notify_one();
-        self.sweep_bell.notify_one();
-        swept.map(drop)
+    pub fn sweep(&self, now: Instant) -> impl Future<Output = ()> + use<> {
+        self.sweeps.begin(now).map(drop)
+    }
+
+    /// For a link that is new.
+    pub fn requests_of(&self, receiver: Receiver, now: Instant) -> Requests {
+        let progress = self.sweeps.follow(now);
+        Requests { receiver, progress }
+    }
+
+    /// Whether a sweep is kept waiting until the next pass.
+    fn is_pass_awaited(&self) -> bool {
+        self.sweeps.want_pass() || self.tray.lock().has_awaited_link()
     }
 
     fn note_pass(&self, began: Instant, now: Instant) {
@@ -159,14 +200,13 @@ impl Door {
         }
     }
 
-    /// Has the door serve a link for as long as it can. Gives the receiver back, with the frame that the
-    /// door has read and not served, if any.
-    pub(super) async fn lend(
+    /// Has the door serve a link for as long as it can.
+    pub async fn lend(
         &self,
-        receiver: Receiver,
+        requests: Requests,
         sender: &Sender,
         account: &Arc<Account>,
-    ) -> Option<(Receiver, Option<Bytes>)> {
+    ) -> Option<Returned> {
         let (back, returned) = oneshot::channel();
         let loan = Loan {
             account: account.clone(),
@@ -175,10 +215,12 @@ impl Door {
         };
         {
             let mut tray = self.tray.lock();
-            tray.links.push((receiver, loan));
-            if tray.is_watched {
+            if requests.progress.is_awaited() {
+                self.sweeps.bell.notify_one();
+            } else if tray.is_watched {
                 self.bell.notify_one();
             }
+            tray.links.push((requests, loan));
         }
         let mut closing = CloseOnDrop(Some(sender));
         let returned = returned.await.ok();
@@ -190,9 +232,12 @@ impl Door {
 impl Tray {
     fn is_full(&self) -> bool {
         self.is_wanted_empty
-            || !self.sweeps.is_empty()
             || self.sheets >= TRAY_SHEETS_MAX
             || self.weight_bytes >= TRAY_BYTES_MAX
+    }
+
+    fn has_awaited_link(&self) -> bool {
+        self.links.iter().any(|(it, _)| it.progress.is_awaited())
     }
 
     fn is_empty(&self) -> bool {
@@ -228,46 +273,55 @@ impl Drop for CloseOnDrop<'_> {
     }
 }
 
-pub(super) async fn run(gateway: Arc<Gateway>) {
-    let worker = &gateway.worker;
+/// Each pass gets a new `clerk`, who is told whether it is a sweep. `take` gets each shard's batch.
+pub async fn run<C: Clerk>(
+    door: &Door,
+    host: &Host,
+    clerk: impl Fn(bool) -> C,
+    take: impl Fn(Shard, Vec<Submission>),
+) {
     let mut links = LinkSet::default();
     let mut slice_bytes = 0;
     loop {
-        until_batch_is_due(&gateway, &mut links).await;
-        let began = worker.host.now();
-        let (lent, sweeps) = {
-            let mut tray = worker.door.tray.lock();
+        until_batch_is_due(door, host, &mut links).await;
+        let began = host.now();
+        let is_sweep = door.sweeps.begin_pass();
+        let lent = {
+            let mut tray = door.tray.lock();
             tray.is_watched = false;
-            (mem::take(&mut tray.links), mem::take(&mut tray.sweeps))
+            mem::take(&mut tray.links)
         };
-        for (receiver, loan) in lent {
-            links.insert(receiver, loan);
+        // A sweep ends only after a pass, which reads these too. So their progress can go.
+        for (requests, loan) in lent {
+            links.insert(requests.receiver, loan);
         }
-        let quick = bidder::QuickService::new(&gateway, !sweeps.is_empty());
-        read_links(&gateway, &mut links, quick, &mut slice_bytes).await;
-        let has_sheets = hand_over(&gateway);
-        for done in sweeps {
-            done.send(()).ok();
+        let quick = clerk(is_sweep);
+        read_links(door, host, &mut links, quick, &mut slice_bytes).await;
+        let swept = door.sweeps.end_pass();
+        let has_sheets = hand_over(door, &take);
+        for sweep in swept {
+            sweep.finish();
         }
-        if has_sheets && worker.door.tray.lock().interval(began).is_none() {
-            tokio::select! {
-                biased;
-                () = worker.host.sleep_until(began + GATHERING) => {}
-                () = worker.door.sweep_bell.notified() => {}
+        if has_sheets && door.tray.lock().interval(began).is_none() {
+            let mut gathering = host.sleep_until(began + GATHERING);
+            while !door.is_pass_awaited() {
+                tokio::select! {
+                    biased;
+                    () = &mut gathering => break,
+                    () = door.sweeps.bell.notified() => {}
+                }
             }
         }
     }
 }
 
-async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
-    let host = &gateway.worker.host;
-    let door = &gateway.worker.door;
+async fn until_batch_is_due(door: &Door, host: &Host, links: &mut LinkSet<Loan>) {
     // It only comes nearer, so a clock that is set back delays no batch.
     let mut beat = Instant::NEVER;
-    if door.tray.lock().is_full() {
+    if door.is_pass_awaited() || door.tray.lock().is_full() {
         host.yield_now().await;
     }
-    loop {
+    while !door.is_pass_awaited() {
         let now = host.now();
         let is_watched = {
             let mut tray = door.tray.lock();
@@ -285,18 +339,18 @@ async fn until_batch_is_due(gateway: &Gateway, links: &mut LinkSet<Loan>) {
             () = host.sleep_until(beat) => return,
             () = links.until_ready(), if is_watched => return,
             () = door.bell.notified() => {}
+            () = door.sweeps.bell.notified() => {}
         }
     }
 }
 
 async fn read_links(
-    gateway: &Arc<Gateway>,
+    door: &Door,
+    host: &Host,
     links: &mut LinkSet<Loan>,
-    mut quick: bidder::QuickService<'_>,
+    mut quick: impl Clerk,
     slice_bytes: &mut usize,
 ) {
-    let door = &gateway.worker.door;
-    let host = &gateway.worker.host;
     let began = host.now();
     let ready = links.take_ready();
     if !ready.is_empty() {
@@ -310,7 +364,13 @@ async fn read_links(
         if let Poll::Ready(unserved) = read_link(link, &mut quick, &mut link_bytes)
             && let Some((receiver, loan)) = links.remove(slot)
         {
-            loan.back.send((receiver, unserved)).ok();
+            let served_until = match unserved {
+                Some(_) => arrival(host, receiver.least_age()),
+                None => began,
+            };
+            let progress = door.sweeps.follow(served_until);
+            let requests = Requests { receiver, progress };
+            loan.back.send((requests, unserved)).ok();
         }
         *slice_bytes += FRAME_BYTES + link_bytes;
         if *slice_bytes >= SLICE_BYTES {
@@ -325,7 +385,7 @@ async fn read_links(
 /// `Ready` if the link must go back to its task, with the frame that is left to serve.
 fn read_link(
     link: &mut Member<Loan>,
-    quick: &mut bidder::QuickService,
+    quick: &mut impl Clerk,
     bytes: &mut usize,
 ) -> Poll<Option<Bytes>> {
     let mut has_submitted = false;
@@ -357,10 +417,9 @@ fn read_link(
 }
 
 /// Says whether there were any sheets.
-fn hand_over(gateway: &Gateway) -> bool {
-    let worker = &gateway.worker;
+fn hand_over(door: &Door, take: impl Fn(Shard, Vec<Submission>)) -> bool {
     let batches = {
-        let mut tray = worker.door.tray.lock();
+        let mut tray = door.tray.lock();
         tray.sheets = 0;
         tray.weight_bytes = 0;
         tray.is_wanted_empty = false;
@@ -368,10 +427,7 @@ fn hand_over(gateway: &Gateway) -> bool {
     };
     let has_sheets = !batches.is_empty();
     for (shard, batch) in batches {
-        match worker.server(shard.window.deployment, shard.index) {
-            Some(server) => server.submit(shard.window, batch),
-            None => worker.put_off(batch),
-        }
+        take(shard, batch);
     }
     has_sheets
 }
