@@ -5,6 +5,8 @@ The last run ([3100](3100-nation-under-real-quotas.md)) shared its hosts with a 
 
 1. **On 32 cores an operator, alone, with real quotas and two dead: where does the time of three rounds go?** And where that of a fourth, in which a third operator's worker is killed?
    How long do healthy workers leave their control node without a word, and are they late themselves then, or their packets? It takes 45 workers of four cores, and 48 players.
+2. **Written after that run: on 16 cores, beside two liars, do rounds go on now that [lag is no death](4111-lag-is-no-death.md)?** How long are starved workers really silent? And when were the bids due whose receipts are slow?
+   The simulator's stalls are a guess at these VMs. It takes 63 workers of two cores, and 64 players, since one of 48 lost bids.
 
 ## The method
 `nation.py --seed 7304 --rounds 4`, in rounds of 120 s whose last 30 s keep their real pace: 100,000 connected parties, 50,000 posted loads and 10 million bids a round, under the default quotas for rounds of 600 s.
