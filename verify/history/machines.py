@@ -112,9 +112,11 @@ class Disk:
 class Machines:
     """A node is (operator, name), and its name is `control` or like `worker-0`."""
 
-    def __init__(self, folder, binaries, workers, cheats):
+    def __init__(self, folder, binaries, workers, cheats, hosts=("127.0.0.1",) * 7):
         self.folder = folder
         self.binaries = binaries
+        self.builds = dict.fromkeys(EVERYONE, binaries)
+        self.hosts = hosts
         self.cheats = cheats
         self.names = ["control", *(f"worker-{index}" for index in range(workers))]
         self.processes = {}
@@ -125,12 +127,12 @@ class Machines:
         # For each operator, the words that go before its nodes' commands, as in `env NAME=VALUE`.
         self.prefixes = {operator: [] for operator in EVERYONE}
         folder.mkdir()
-        self.say("configure", ".", "--port", 24_000, "--workers-per-host", workers, *["--operator=127.0.0.1"] * 7)
+        self.say("configure", ".", "--port", 24_000, "--workers-per-host", workers, *(f"--operator={host}" for host in hosts))
         for operator in EVERYONE:
             self.disks.append(Disk(self.home(operator)))
             settings = self.settings(operator).read_text()
             for node in self.nodes([operator]):
-                place = f'folder = "disk/{node[1]}"\nmonitor = "127.0.0.1:{self.monitor_port(node)}"'
+                place = f'folder = "disk/{node[1]}"\nmonitor = "{hosts[operator]}:{self.monitor_port(node)}"'
                 settings = settings.replace(f'folder = "{node[1]}"', place)
             self.settings(operator).write_text(settings)
             for node in self.nodes([operator]):
@@ -199,7 +201,7 @@ class Machines:
             if node in self.processes:
                 continue
             cheat = self.cheats.get(node[0])
-            words = [self.binaries / ("bulkhead-lab" if cheat else "bulkhead"), node[1].split("-")[0], *self.options(node)]
+            words = [self.builds[node[0]] / ("bulkhead-lab" if cheat else "bulkhead"), node[1].split("-")[0], *self.options(node)]
             words = self.prefixes[node[0]] + words
             with open(self.log(node), "a") as log:
                 self.processes[node] = subprocess.Popen(words + [f"--fault={cheat}"] * bool(cheat), stderr=log)
@@ -293,7 +295,7 @@ class Machines:
             os.fsync(file.fileno())
 
     def is_ready(self, node):
-        connection = http.client.HTTPConnection("127.0.0.1", self.monitor_port(node), timeout=5)
+        connection = http.client.HTTPConnection(self.hosts[node[0]], self.monitor_port(node), timeout=5)
         try:
             connection.request("GET", "/ready")
             return connection.getresponse().status == 200

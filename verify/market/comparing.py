@@ -40,9 +40,14 @@ class View(NamedTuple):
     standing_bids: list[Any]
 
 
+def miles_in(parameters: Any) -> Any:
+    """`lane` and `freight` have two words for them."""
+    return parameters["miles" if "miles" in parameters else "distance"]
+
+
 def deal_of(award: Any) -> Deal:
     auction = Auction(award["deployment"], award["round"], award["auction"])
-    return Deal(auction, award["parameters"]["shipper"], award["parameters"]["miles"], award["outputs"]["winner"])
+    return Deal(auction, award["parameters"]["shipper"], miles_in(award["parameters"]), award["outputs"]["winner"])
 
 
 def broken_orders(orders: Orders, deals: set[Deal], loads: dict[Auction, int]) -> Iterator[str]:
@@ -73,7 +78,7 @@ def untruths(view: View, deals: set[Deal]) -> Iterator[str]:
     for load in view.loads:
         yield from untruths_of_load(load, view.events, deals)
     for bid in view.standing_bids:
-        standing = Standing(view.party, view.version, bid["terms"]["limits"]["miles"]["min"] // LANE_MILES)
+        standing = Standing(view.party, view.version, miles_in(bid["terms"]["limits"])["min"] // LANE_MILES)
         if bid["won"] != standing.wins(deals):
             yield f"{standing} counts {bid['won']} wins, and has {standing.wins(deals)}"
 

@@ -15,6 +15,7 @@ RULE = Path(__file__).resolve().parents[2] / "examples/lane.bh"
 # It never trades. Its folders read the listings and the record.
 OBSERVER = "carrier-2"
 PATIENCE_S = 120
+CONFIGS = [("--config", f"cluster/operator-{operator}/operator.toml") for operator in range(7)]
 
 Found = TypeVar("Found")
 
@@ -44,6 +45,8 @@ def until(what: str, find: Callable[[], Found | None]) -> Found:
 
 
 class Exchange:
+    market = "lane"
+
     def __init__(self, binary: Path, folder: Path) -> None:
         self.binary = binary
         self.folder = folder
@@ -92,7 +95,7 @@ class Exchange:
         self.run("admin", "registrar", "lane", self.run("bidder", "desk", "init", *self.address()), "carrier=2", "shipper=2")
 
     def address(self) -> list[object]:
-        return ["--cluster", self.cluster_file, "--deployment", "lane"]
+        return ["--cluster", self.cluster_file, "--deployment", self.market]
 
     def version_of(self, number: int) -> str:
         return self.versions[max(first for first in self.versions if first <= number)]
@@ -141,8 +144,14 @@ class Exchange:
         for folder in [self.folder / f"cluster/operator-{operator}/{node}" for operator in lost for node in ("control", "worker-0")]:
             shutil.rmtree(folder)
             folder.mkdir()
-        configs = [("--config", f"cluster/operator-{operator}/operator.toml") for operator in range(7)]
-        options = [(*config, "--exchange", "refounding") for config in configs]
+        self.resume(lost)
+        for operator, config in enumerate(CONFIGS):
+            self.spawn(f"control-{operator}", "control", *config)
+            self.spawn(f"worker-{operator}", "worker", *config, "--index", 0)
+
+    def resume(self, lost: list[int]) -> None:
+        """All nodes are stopped, and these operators' folders are empty."""
+        options = [(*config, "--exchange", "refounding") for config in CONFIGS]
         survivors = [operator for operator in range(7) if operator not in lost]
         [given_up, *_] = re.findall(r"--give-up (\w+)", self.run("refound", "report", *options[survivors[0]], may_fail=True))
         for operator in survivors:
@@ -153,6 +162,3 @@ class Exchange:
         for operator in range(7):
             self.run("refound", "finish", plan, *options[operator])
         shutil.rmtree(self.folder / "refounding")
-        for operator, config in enumerate(configs):
-            self.spawn(f"control-{operator}", "control", *config)
-            self.spawn(f"worker-{operator}", "worker", *config, "--index", 0)

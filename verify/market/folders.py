@@ -83,8 +83,8 @@ def admitted(exchange: Exchange, name: str) -> Party:
     return party
 
 
-def with_an_account(exchange: Exchange, role: str) -> Party:
-    home = f"{role}-office"
+def with_an_account(exchange: Exchange, role: str, serial: int = 0) -> Party:
+    home = f"{role}-office-{serial}"
     code = exchange.run("account", home, "apply", *exchange.address(), "--role", role, "--company", role, "--device", home)
     exchange.run("registrar", "desk", "accept", f"{home}/application.txt")
     [admission] = json.loads(exchange.run("account", home, "show"))["parties"]
