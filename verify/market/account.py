@@ -13,7 +13,7 @@ SLACK_S = 0.5
 NEVER = float("inf")
 SAVED, VOID, UNCLEAR, SAVED_LATER, LATE = "saved", "void", "unclear", "saved later", "late"
 
-# The cents of an offer, whether a carrier confirms, or None for no bid.
+# The cents of an offer, a number of trucks, whether a carrier confirms, or None for no bid.
 Value = int | bool | None
 # A party, a round, an input and an auction.
 Slot = tuple[str, int, str, int]
@@ -52,7 +52,9 @@ def value_of(bid: Line) -> Any:
     """Another folder's is unknown."""
     if bid["withdrawn"]:
         return None
-    return cents_of(bid["value"]["linehaul"]) if isinstance(bid["value"], dict) else "unknown" if bid["value"] is None else bid["value"]
+    if bid["value"] is None:
+        return "unknown"
+    return cents_of(bid["value"]["linehaul"]) if bid["input"] == "offers" else bid["value"]["trucks"] if bid["input"] == "fleet" else bid["value"]
 
 
 class Account:
@@ -92,6 +94,8 @@ class Account:
         for request in self.lines["bids"]:
             for auction, value in request["rows"]:
                 rows[request["party"], request["round"], request["input"], auction].append(Row(request, value, fate_of(request)))
+            if request.get("is_floor"):
+                rows[request["party"], request["round"], "fleet", 0].append(Row(request, None, fate_of(request)))
         for slot, own in rows.items():
             for index, row in enumerate(own):
                 if row.fate != UNCLEAR or row.request.get("is_floor"):

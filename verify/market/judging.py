@@ -23,7 +23,7 @@ class Verdict(NamedTuple):
 
 
 def central(offers: list[Offer], reserve: int, must_confirm: bool) -> Line:
-    """freight.bh and freight_confirmed.bh, for offers that all suit, with no tie and no limit on trucks."""
+    """freight.bh and freight_confirmed.bh, for offers that all suit, with no tie and trucks enough."""
     ranking = sorted(offer for offer in offers if offer[0] <= reserve)
     prices = [cents for cents, _, _ in ranking[1:]] + [reserve]
     names = [name for _, name, _ in ranking] + [None, None]
@@ -40,17 +40,17 @@ def told(run: Run) -> Line:
 
 def possible_offers(account: Account, run: Run, carrier: str) -> set[Offer | None]:
     def counting(input_: str, stage: int) -> set[Value]:
-        values = account.bids((carrier, run.round, input_, run.auction))
-        if standing := account.standing_bids(carrier, run, input_) - {None}:
-            values = standing | account.standing_bids(carrier, run, input_)
+        values = account.standing_bids(carrier, run, input_)
+        if values == {None}:
+            values = account.bids((carrier, run.round, input_, run.auction))
         if values == {None}:
             return values
         # An agent bids only where it is invited, and `wrong_listings` checks where that is.
         is_barred = account.is_suspended(carrier, run.round, stage) if True in account.is_invited(carrier, run.round, run.reference) else {True}
         return {None if barred else value for value in values for barred in is_barred}
 
-    answers = counting("confirm", 1)
-    return {(cents, carrier, bool(answer)) if cents else None for cents in counting("offers", 0) for answer in answers}
+    cases = itertools.product(counting("offers", 0), counting("confirm", 1), account.bids((carrier, run.round, "fleet", 0)))
+    return {(cents, carrier, bool(answer)) if cents and trucks != 0 else None for cents, answer, trucks in cases}
 
 
 def possible_results(account: Account, run: Run) -> list[Line]:
@@ -74,7 +74,7 @@ def lost_sheets(account: Account) -> Iterator[str]:
     agreed = {sheet for record in account.lines["record"] for sheet in record["sheets"]}
     for line in account.lines["sheets"]:
         for sheet in line["sheets"]:
-            if (sheet["status"], sheet["sheet"] in agreed) in (("saved", False), ("refused", True)) or sheet["status"] == "pending":
+            if (sheet["status"], sheet["sheet"] in agreed) in (("saved", False), ("refused", True)):
                 yield f"{line['folder']} calls sheet {sheet['sheet'][:16]} of round {line['round']} {sheet['status']}, against the record"
 
 
@@ -174,13 +174,19 @@ def slow_suspensions(account: Account) -> Iterator[str]:
             yield f"the suspension of {it['party']} counts only from round {it['from_round']}"
 
 
-def timely_refusals(account: Account) -> Iterator[str]:
-    """P22, P24 and P100. A party's own mishap excuses it."""
+def late_requests(account: Account) -> Iterator[tuple[float, Line]]:
+    """Each with how long before its party's close it was sent. A party's own mishap excuses the refusal."""
     late = {id(row.request): row.request for rows in account.rows.values() for row in rows if row.fate == LATE}
     for request in late.values():
-        lead_s = request["told_close"] - request["sent"]
         harms = [it for it in account.lines["harm"] if it["party"] == request["party"] and it["at"] > request["sent"] and it["sent"] < request["told_close"]]
-        if lead_s >= TIMELY_S and not harms:
+        if not harms:
+            yield request["told_close"] - request["sent"], request
+
+
+def timely_refusals(account: Account) -> Iterator[str]:
+    """P22, P24 and P100."""
+    for lead_s, request in late_requests(account):
+        if lead_s >= TIMELY_S:
             yield f"{request['folder']} sent {request['rows']} in round {request['round']}, {lead_s:.1f} s before the close: {request['answer']}"
 
 
@@ -196,6 +202,7 @@ def judge(lines: Lines) -> Verdict:
     requests = sum(len(lines[kind]) for kind in ("bids", "post", "terms", "cancel", "standing", "network", "suspend", "lift"))
     longest_s = max(it["at"] - it["healed"] for it in lines["recovered"])
     summary = f"{len(account.versions)} rounds, {requests} requests, {len(account.runs)} auctions ({exact} with one possible result), {awards} awards"
-    summary += f", longest recovery {longest_s:.0f} s"
+    leads_s = [lead_s for lead_s, _ in late_requests(account)]
+    summary += f", {len(leads_s)} late requests (sent up to {max([0, *leads_s]):.2f} s before the close), longest recovery {longest_s:.0f} s"
     slow = [*timely_refusals(account), *(f"operator {it['operator']} waited for `vouch`" for it in lines["vouched"])]
     return Verdict(summary, [breach for rule in RULES for breach in rule(account)], slow)

@@ -44,10 +44,14 @@ def a_saved_withdrawal_is_lost(account: Account) -> None:
 
 
 @caught_by(judging.wrong_results)
-def a_saved_bid_is_lost(account: Account) -> None:
+def a_saved_amendment_is_lost(account: Account) -> None:
     run, row = a_win(account)
-    account.lines["bids"].append(row.request | {"party": "carrier-0" if row.request["party"] != "carrier-0" else "carrier-1", "rows": [(run.auction, 1)]})
-    account.lines["suspend"] = account.lines["lift"] = []
+    account.lines["bids"].append(row.request | {"rows": [(run.auction, 999_999)]})
+
+
+@caught_by(judging.wrong_results)
+def a_carrier_without_trucks_wins(account: Account) -> None:
+    account.lines["bids"].append(a_win(account)[1].request | {"input": "fleet", "rows": [(0, 0)]})
 
 
 @caught_by(judging.wrong_results)
@@ -150,9 +154,10 @@ def a_timely_bid_is_refused(account: Account) -> None:
 
 def uncaught(lines: Lines) -> Iterator[str]:
     account = Account(lines)
+    found = {check: set(check(account)) for check in {check for _, check in PLANTS}}
     sound = pickle.dumps(lines)
     for plant, check in PLANTS:
         planted = Account(pickle.loads(sound))
         plant(planted)
-        if not set(check(Account(planted.lines))) - set(check(account)):
+        if not set(check(Account(planted.lines))) - found[check]:
             yield plant.__name__

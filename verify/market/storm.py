@@ -49,6 +49,12 @@ def recruit(floor: Floor) -> list[Trader]:
     return [*(Shipper(floor, it) for it in shippers), *(Carrier(floor, it) for it in carriers), *(StandingCarrier(floor, it) for it in standing)]
 
 
+def settled_sheets(folder: Folder, number: int) -> logbook.Line | None:
+    """Those of another device are pending while the folder takes them back."""
+    sheets = folder.get(f"rounds/{number}/sheets")
+    return None if sheets is None or any(it["status"] == "pending" for it in sheets) else {"sheets": sheets}
+
+
 def note_folder(operators: Operators, last_round: int, folder: Folder) -> None:
     """All that it says in the end."""
     note = partial(operators.logbook.note, party=folder.party.name, folder=folder.name)
@@ -56,7 +62,7 @@ def note_folder(operators: Operators, last_round: int, folder: Folder) -> None:
     until(f"{folder.name} has all its awards", lambda: (it := folder.status())["has_all_awards"] and it["latest_results"]["round"] > last_round)
     for number in range(1, last_round + 1):
         note("results", round=number, stages=until(f"{folder.name} has round {number}", partial(folder.get, f"rounds/{number}/results")))
-        note("sheets", round=number, sheets=folder.get(f"rounds/{number}/sheets") or [])
+        note("sheets", round=number, **until(f"{folder.name} has settled round {number}", partial(settled_sheets, folder, number)))
     events = folder.get("events")
     while events and (page := folder.get(f"events?after={events[-1]['id']}")):
         events += page

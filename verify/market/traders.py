@@ -88,7 +88,7 @@ class Trader:
 
 
 class Carrier(Trader):
-    """It bids, amends and withdraws by hand, and confirms or drops."""
+    """It bids, amends and withdraws by hand, says that it has no trucks or plenty, and confirms or drops."""
 
     def __init__(self, floor: Floor, party: Party) -> None:
         super().__init__(floor, party)
@@ -123,6 +123,11 @@ class Carrier(Trader):
             self.send("bids", "POST", path, some, round=number, input="confirm", rows=[(it, draw < 0.6) for it in some])
         elif draw < 0.02:
             self.send("bids", "DELETE", f"rounds/{number}/bids?{wait}", round=number, input="offers", rows=[(it, None) for it in interests], is_floor=True)
+        elif draw > 0.97:
+            # The round's first auction takes it, even if that is hidden.
+            trucks = self.random.choice([0, 1000])
+            body = [{"auction": 0, "value": {"trucks": trucks}}]
+            self.send("bids", "POST", f"rounds/{number}/bids/fleet?{wait}", body, round=number, input="fleet", rows=[(0, trucks)])
         else:
             rows = [(auction, None if draw < 0.27 else next(self.floor.amounts)) for auction in some]
             body = [{"auction": it} | ({"value": TRUCK | {"linehaul": dollars(cents)}} if cents else {"withdraw": True}) for it, cents in rows]
