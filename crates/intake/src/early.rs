@@ -43,6 +43,10 @@ impl PeerSighting {
         })
     }
 
+    pub fn stamps(&self) -> &[Stamp] {
+        &self.group.ids
+    }
+
     /// `None` if it is forged. Only the first call costs anything.
     pub fn checked(&self, shard: Shard, roster: &Roster) -> Option<&CheckedSighting> {
         let check = || self.group.check(shard, self.signer, roster);

@@ -27,10 +27,8 @@ pub const WITHDRAWAL_SHEETS_MAX: u64 = 32;
 /// each, and spreads them over what is left of the window. The last is only for a sheet that replaces others.
 pub const LAST_RESORT_SHEETS: u64 = 32;
 
-/// Of each process's parting sheets an operator holds the latest two, since the last may reach too few before the close.
-pub const PARTING_SHEETS_A_PROCESS: usize = 2;
-/// So many of one key may enter a book.
-pub const PARTING_SHEETS: u64 = (PARTING_SHEETS_A_PROCESS * crate::account::DEVICES_MAX) as u64;
+/// So many parting sheets of one key may enter a book: of each process the latest, and the latest that is sighted.
+pub const PARTING_SHEETS: u64 = 2 * crate::account::DEVICES_MAX as u64;
 
 /// A sheet that only withdraws may have so many rows beyond those that its party can have placed.
 pub const FREE_WITHDRAWALS: u64 = 64;

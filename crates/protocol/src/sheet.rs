@@ -281,6 +281,10 @@ pub enum Refusal {
     OverWithdrawalQuota(u64),
     #[error("the sheet would take the party past its quota, and the pool has no more to lend it")]
     NothingToLend,
+    /// For a [parting](crate::series::Series::parting) sheet. Once it is sighted, the operator's book is sure to get it
+    /// or a later one of its process.
+    #[error("the withdrawals have no room yet, and are held until the close")]
+    Held { is_sighted: bool },
 }
 
 impl Refusal {
@@ -299,6 +303,7 @@ impl Refusal {
                 | Self::OverPostingQuota(_)
                 | Self::OverWithdrawalQuota(_)
                 | Self::NothingToLend
+                | Self::Held { .. }
                 | Self::NoMoreReceipts
         )
     }

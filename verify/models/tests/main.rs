@@ -15,6 +15,7 @@ mod loads;
 mod mirror;
 mod one_close;
 mod open_rounds;
+mod parting_sheets;
 mod plans;
 mod power_cut;
 mod receipts;

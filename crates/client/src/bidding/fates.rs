@@ -19,7 +19,6 @@ use crate::{
 use bulkhead_primitives::{Committee, Instant, OperatorId, Time, Window};
 use bulkhead_protocol::{
     incarnation::{KnownIncarnations, Scope},
-    limits::PARTING_SHEETS_A_PROCESS,
     receipt::{Basis, Receipt, ReceiptTally},
     sheet::{Refusal, SheetId},
     versions::Mark,
@@ -84,6 +83,8 @@ pub(super) enum Milestone {
     Receipted,
     /// Party seals have struck it, and it is to be signed under the next key.
     KeyReplaced,
+    /// An operator holds this parting sheet with its sightings, or never will.
+    Held,
     /// It withdraws, has found no room, and is not in the agreed set.
     LeftOut,
     Settled,
@@ -191,14 +192,13 @@ impl Fates {
         }
     }
 
-    /// A new parting sheet is about to be sent in the window. Operators hold only the last one beside it.
+    /// A new parting sheet is about to be sent in the window.
     pub fn shelve_parting_sheets(&mut self, window: Window, mark: Mark) {
         let is_own_parting = |it: &&mut Pending| {
             let number = it.sheet.sheet.header.series().parting;
             it.sheet.window() == window && number.is_some_and(|it| it.process == mark)
         };
-        let latest_first = self.pending.values_mut().rev().filter(is_own_parting);
-        for pending in latest_first.skip(PARTING_SHEETS_A_PROCESS - 1) {
+        for pending in self.pending.values_mut().filter(is_own_parting) {
             pending.is_shelved = true;
         }
     }
@@ -461,6 +461,10 @@ impl Fates {
             self.milestones
                 .push((Milestone::LacksRoom { is_sure }, *id, window));
         }
+        if is_last_word_on_holding(reason) && pending.sheet.sheet.header.series().parting.is_some()
+        {
+            self.milestones.push((Milestone::Held, *id, window));
+        }
         // Fewer than t + 1 could all be cheaters, who would then talk us out of a good bid.
         match pending.objection(one_honest, Refusal::is_final) {
             Some(Refusal::Forgotten) => self.settle(id, Fate::Forgotten, context),
@@ -585,6 +589,27 @@ impl Fates {
         }
     }
 
+    /// What has become of a parting sheet.
+    pub fn holding(&self, id: &SheetId, committee: Committee) -> Holding {
+        let known = self.known.get(id);
+        let Some(pending) = known.and_then(|it| self.pending.get(&it.position)) else {
+            return Holding::Answered;
+        };
+        let lacks_room = |it| matches!(it, Refusal::OverWithdrawalQuota(_));
+        let reasons = pending.refusals.values();
+        let answers = reasons.filter(|it| is_last_word_on_holding(**it)).count();
+        if pending
+            .objection(committee.one_honest(), lacks_room)
+            .is_some()
+        {
+            Holding::TooLong
+        } else if answers + pending.tally.count() >= committee.quorum() {
+            Holding::Answered
+        } else {
+            Holding::Awaited
+        }
+    }
+
     /// The fate that a pending sheet would have with a quorum's receipts, if that is known.
     pub fn prospect(&self, id: &SheetId) -> Option<Fate> {
         self.pending.get(&self.known.get(id)?.position)?.prospect
@@ -634,6 +659,19 @@ impl Fates {
         };
         of_round.map(progress).collect()
     }
+}
+
+fn is_last_word_on_holding(reason: Refusal) -> bool {
+    !reason.may_pass() && reason != Refusal::Held { is_sighted: false }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Holding {
+    Awaited,
+    /// A quorum has said whether it holds the sheet with its sightings. Honest operators do, unless the party has no room.
+    Answered,
+    /// It has more rows than the operators allow.
+    TooLong,
 }
 
 /// What a sheet is likely to come to, from the best to the worst.

@@ -386,6 +386,8 @@ impl Bidding {
             self.merging.note_news();
             match milestone {
                 Milestone::LacksRoom { is_sure } => self.note_no_room(&id, is_sure, context),
+                // Only the merging waits for that.
+                Milestone::Held => {}
                 Milestone::Receipted => self.rivals.press(&id),
                 Milestone::KeyReplaced => self.rekeying.add(self.fates.sheet(&id).cloned()),
                 Milestone::LeftOut => {

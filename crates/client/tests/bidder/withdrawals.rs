@@ -11,7 +11,8 @@ use bulkhead_protocol::{
     bidder::Reply,
     limits::{LAST_RESORT_SHEETS, Quota},
 };
-use futures::future::join_all;
+use bulkhead_simulator::LinkConditions;
+use futures::future::{join, join_all};
 use std::{
     ops::Range,
     sync::{
@@ -254,6 +255,37 @@ fn eight_devices_withdraw_until_a_close_by_hand_and_each_is_told_the_truth() {
             let is_refused = matches!(fate, Fate::Refused(_));
             assert_eq!(is_refused, wins.contains(&auction), "{auction}: {fate:?}");
         }
+    });
+}
+
+/// Bug 3120. Each operator is at another of the carrier's parting sheets when it closes.
+#[test]
+fn withdrawals_that_go_on_through_a_close_by_hand_on_a_slow_line_cost_no_earlier_one() {
+    after_a_flood(async |exchange, carrier| {
+        let withdraw = async |auctions: Range<u32>, pause| {
+            for auction in auctions {
+                let pause = exchange.world.sleep(pause);
+                carrier.submit(WINDOW, vec![withdrawal(auction)]).await.ok();
+                pause.await;
+            }
+        };
+        // By then the next sheet of last resort is a minute away.
+        withdraw(0..50, Duration::from_secs(1)).await;
+        exchange.machine(CARRIER).set_weather(Some(LinkConditions {
+            delay: Duration::ZERO..Duration::from_millis(1_500),
+            ..LinkConditions::CALM
+        }));
+        let closing = async {
+            exchange.world.sleep(Duration::from_secs(35)).await;
+            exchange.admin.close(WINDOW).await;
+        };
+        join(withdraw(50..210, Duration::from_millis(250)), closing).await;
+        let wins = wins_of(exchange, &carrier).await;
+        assert!(
+            wins.first() >= Some(&150),
+            "a withdrawal from 10 s before the close is lost: {:?}",
+            wins.first()
+        );
     });
 }
 

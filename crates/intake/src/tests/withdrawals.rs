@@ -8,8 +8,9 @@ use bulkhead_protocol::{
     limits::{Capacity, LAST_RESORT_SHEETS, Pool, Quota},
     motion::{Bidder, Change},
     party_seal::PARTY_SEAL_SHEETS_MAX,
-    series::Series,
+    series::{PartingNumber, Series},
     sheet::Bid,
+    versions::Mark,
 };
 use std::ops::Range;
 
@@ -72,6 +73,12 @@ impl Trading {
 
     /// Whether the sheet is saved.
     fn send(&mut self, number: u32, places: Range<u32>, withdrawn: bool) -> bool {
+        let sheet = self.sign(number, places, withdrawn);
+        self.bench.submit(&sheet, 0..7);
+        self.bench.is_saved(&sheet) && self.saved.insert(self.bench.id(&sheet))
+    }
+
+    fn sign(&mut self, number: u32, places: Range<u32>, withdrawn: bool) -> Sheet {
         self.version += 1;
         let mut header = header(SHARD, party(number), self.version);
         let bid = |place: u32| Bid {
@@ -85,9 +92,20 @@ impl Trading {
         let bids = if withdrawn { 0 } else { header.bids.len() };
         let genesis = self.bench.ledger.roster().genesis();
         let key = bidder_key(party(number));
-        let sheet = Sheet::sign(header, b"bits".repeat(bids).into(), genesis, &key);
-        self.bench.submit(&sheet, 0..7);
-        self.bench.is_saved(&sheet) && self.saved.insert(self.bench.id(&sheet))
+        Sheet::sign(header, b"bits".repeat(bids).into(), genesis, &key)
+    }
+
+    /// Each withdraws one place more than the one before.
+    fn send_parting(&mut self, serial: u32, operators: Range<usize>) -> SheetId {
+        self.series.is_last_resort = true;
+        self.series.parting = Some(PartingNumber {
+            process: Mark::default(),
+            serial: serial.into(),
+        });
+        let sheet = self.sign(TRADER, 0..serial + 1, true);
+        self.bench.send(&sheet, operators);
+        self.bench.deliver();
+        self.bench.id(&sheet)
     }
 
     fn bid(&mut self, places: Range<u32>) -> bool {
@@ -289,4 +307,40 @@ fn however_its_keys_disown_one_quota_of_a_partys_bids_counts() {
         [quota, 0],
         "a later key has two quotas"
     );
+}
+
+/// Bug 3120. Two operators deny all, as cheaters would, and no three of the others have the same latest sheet.
+#[test]
+fn a_parting_sheet_that_five_have_held_counts_whatever_comes_after_it() {
+    let mut trading = Trading::new(false, SPARE_SHEETS);
+    let held = trading.send_parting(0, 0..5);
+    trading.bench.wait(2);
+    for serial in 1..=8 {
+        let operator = (serial as usize - 1) / 2;
+        trading.send_parting(serial, operator..operator + 1);
+    }
+    trading.bench.close(0..7);
+    assert_eq!(trading.bench.agreed(), [held].into());
+}
+
+#[test]
+fn a_parting_sheet_is_called_sighted_only_once_three_have_read_it() {
+    for (readers, is_sighted) in [(2, false), (3, true)] {
+        let mut trading = Trading::new(false, SPARE_SHEETS);
+        let id = trading.send_parting(0, 0..readers);
+        trading.bench.wait(10);
+        assert_eq!(trading.bench.refusals[&id], Refusal::Held { is_sighted });
+    }
+}
+
+#[test]
+fn a_book_gets_two_parting_sheets_of_a_process_however_many_are_sighted() {
+    let mut trading = Trading::new(false, SPARE_SHEETS);
+    let mut ids = Vec::new();
+    for serial in 0..40 {
+        ids.push(trading.send_parting(serial, 0..7));
+        trading.bench.wait(2);
+    }
+    trading.bench.close(0..7);
+    assert_eq!(trading.bench.agreed(), [ids[38], ids[39]].into());
 }

@@ -148,13 +148,7 @@ impl Merging {
 
         let mut unread = None;
         for (&window, backlog) in &mut self.windows {
-            let (mut merger, mut due) = backlog.next(window, facts, &mut self.done, context);
-            if due > context.now
-                && let Some(waiting) = &merger
-                && let Some((parting, at)) = backlog.parting.next(waiting)
-            {
-                (merger, due) = (Some(parting), at.min(due));
-            }
+            let (merger, due) = backlog.next(window, facts, &mut self.done, context);
             if due > context.now {
                 self.next_look = Some(self.next_look.map_or(due, |it| it.min(due)));
                 if backlog.is_unread && merger.is_some_and(|it| it.urgency == Urgency::Precaution) {
@@ -195,7 +189,7 @@ impl Merging {
         let backlog = self.windows.entry(merger.window).or_default();
         self.has_news = true;
         if merger.parting_serial.is_some() {
-            return backlog.parting.note_signed(merger, context.now);
+            return backlog.parting.note_signed(merger, merged);
         }
         backlog.last = Some(Merged {
             id: merged,
@@ -247,12 +241,13 @@ impl Backlog {
             match (fates.outlook(&last.id), fates.sheet(&last.id)) {
                 // What comes meanwhile shares the next sheet.
                 (Outlook::Open, _) if context.now < overdue => return (None, overdue),
-                (Outlook::Fails, Some(refused)) => {
-                    let half = refused.row_versions().count() / 2;
-                    self.rows_max = Some(half.max(FREE_WITHDRAWALS as usize));
-                }
+                (Outlook::Fails, Some(refused)) => self.shorten(refused),
                 _ => {}
             }
+        }
+        let too_long = self.parting.take_answers(fates, me.roster.committee());
+        if let Some(refused) = too_long.and_then(|it| fates.sheet(&it)) {
+            self.shorten(refused);
         }
 
         let signed = facts.register.of(window);
@@ -273,11 +268,16 @@ impl Backlog {
         let resorts = signed.last_resorts.iter().map(|it| &it.sheet.header);
         let resorts = Vec::from_iter(resorts.filter(|it| me.has_signed(it)));
         let has_merged_a_floor = resorts.iter().any(|it| it.series().floor > 0);
-        let merger = Merger::of(
-            &requests,
-            self.rows_max.unwrap_or(ROWS_MAX),
-            has_merged_a_floor,
-        );
+        let rows_max = self.rows_max.unwrap_or(ROWS_MAX);
+        let merger = Merger::of(&requests, rows_max, has_merged_a_floor);
+        // A parting sheet pushes out the one before, which may have had the rows of a merged sheet that is not saved yet.
+        let unsaved = (signed.last_resorts.iter())
+            .filter(|it| fates.outlook(&it.id) == Outlook::Open && is_mergeable(it, context));
+        requests.extend(unsaved.filter_map(|it| request_of(it, &mut judge, signed).ok()));
+        requests.retain(|it| it.sheet.sheet.header.series().tombstones.is_empty());
+        let all_unsaved = merger
+            .as_ref()
+            .and_then(|_| Merger::of(&requests, rows_max, has_merged_a_floor));
         for (sheet, _) in &done[first_done..] {
             self.waiting.remove(&sheet.id);
         }
@@ -288,7 +288,21 @@ impl Backlog {
             let wait = pace::wait(merger.urgency, resorts.len() as u64, last, moment);
             next_due = wait.map_or(next_due, |it| next_due.min(context.now + it));
         }
-        (merger, next_due)
+        let parting = all_unsaved.filter(|_| next_due > context.now);
+        match parting.and_then(|it| self.parting.next(&it)) {
+            Some(parting) => (Some(parting), context.now),
+            None => (merger, next_due),
+        }
+    }
+
+    /// The next sheets get half the rows of this one, which the operators have found too long.
+    fn shorten(&mut self, refused: &SheetWithValues) {
+        let half = refused.row_versions().count() / 2;
+        let rows_max = half.max(FREE_WITHDRAWALS as usize);
+        if self.rows_max.is_none_or(|it| rows_max < it) {
+            self.rows_max = Some(rows_max);
+            self.parting.begin_anew();
+        }
     }
 }
 
