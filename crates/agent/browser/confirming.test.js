@@ -48,6 +48,26 @@ test("confirming and dropping", async (context) => {
   assert.deepEqual([lost.public, lost.private], [{}, null]);
 });
 
+// Bug 1506.
+test("a click on a tab counts although an offer comes between its press and its release", async (context) => {
+  const { page, see, close, ask } = await visitAgain(context, "--confirm", "--auctions", "20");
+  const [{ auction, parameters }] = await ask("rounds/1/auctions");
+  await ask("rounds/1/bids/offers", "POST", [{ auction, value: { linehaul: 9, trailer: parameters.equipment, ...TRUCK } }]);
+  await page.setViewportSize(PHONE);
+  await page.locator("[data-view=awards]").hover();
+  const places = () => page.locator("nav button:visible").evaluateAll((all) => all.map((it) => [it.offsetLeft, it.offsetTop]));
+  const before = await places();
+  await page.mouse.down();
+  await close();
+  await see("#unconfirmed", "1 auction offered to you");
+  await see("#news", "new");
+  // A phone's header also grows when it learns the company's name.
+  await page.locator("#title").evaluate((it) => it.append(" of a company with a long name".repeat(3)));
+  await page.mouse.up();
+  assert.ok(await page.locator("#awards").isVisible(), "the click is lost");
+  assert.deepEqual((await places()).slice(0, before.length), before);
+});
+
 test("a carrier that is offered nothing is told that it can stand by", async (context) => {
   const { see, button, close, ask } = await visitAgain(context, "--confirm", "--auctions", "20");
   const loads = await ask("rounds/1/auctions");

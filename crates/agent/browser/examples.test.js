@@ -49,8 +49,6 @@ async function playARound(context, example, options) {
     if (input) await (stage === confirming ? answerAnOffer(visit) : give(visit, input));
     if (stage === 0) await picture(`${title}-form`);
     await close();
-    // The page changes at the close, and a click made meanwhile was once lost (bug 1506).
-    await visit.page.locator("#results h2", { hasText: window }).first().waitFor({ state: "attached" });
     await tab("Results");
     await see("#results h2", window);
   }

@@ -61,9 +61,6 @@ async function start(status) {
     new Colleagues(byId("colleagues"), tabOf("colleagues")),
     new Successor(byId("successor"), tabOf("successor"), byId("offer"), program),
   ];
-  // On a phone the clock makes the header taller, which must not move the tabs under a finger.
-  showStatus(status);
-  showCountdown();
   document.querySelector("nav").hidden = false;
   document.querySelector("nav").onclick = ({ target }) => {
     const name = target.closest("button")?.dataset.view;
