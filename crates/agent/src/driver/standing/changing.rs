@@ -1,6 +1,9 @@
 //! Amending the open bids of a standing bid that is about to change.
 
-use super::placing::{Empty, Signed};
+use super::{
+    placing::{Empty, Signed},
+    recognizing::Unreadable,
+};
 use crate::{
     driver::{Bidder, ListSource, TIMEOUT},
     model::{
@@ -9,6 +12,8 @@ use crate::{
         standing::{
             StandingBid,
             changing::{Change, UNCOUNTED, UNSAVED, lowers_cap, refusal},
+            confirming::Recognized,
+            market::Market,
         },
     },
 };
@@ -30,7 +35,11 @@ impl Bidder {
                     return Ok(());
                 };
                 // A folder that takes over after our amendments must find that its copy has ended.
-                if !is_dry_run && change.is_narrower && !has_stopped_copies {
+                let narrows =
+                    |it: &StandingBid| !it.is_superseded || it.is_narrowed_by(&change.after.terms);
+                let stops_copies =
+                    change.is_narrower && change.before.as_ref().is_some_and(narrows);
+                if !is_dry_run && stops_copies && !has_stopped_copies {
                     self.stop_copies_of(&change.after.name).await?;
                     self.tombstones.until_saved().await;
                     has_stopped_copies = true;
@@ -84,10 +93,10 @@ impl Bidder {
         }
 
         // Only such a change can be at odds with bids that this folder has not heard of.
-        // One that is superseded counts as live, since the copy that has replaced it may have bid.
+        // One that is superseded counts as live and as repriced, since the copy that has replaced it may have bid.
         let is_live = |it: &StandingBid| !it.is_expired(self.due_close(window));
         let narrows = |before: &StandingBid| {
-            let is_repriced = !before.terms.bids_the_same_as(&after.terms);
+            let is_repriced = before.is_superseded || !before.terms.bids_the_same_as(&after.terms);
             is_lower || (is_live(before) && (is_repriced || !is_live(&after)))
         };
         let is_narrower = before.as_ref().is_some_and(narrows);
@@ -101,8 +110,14 @@ impl Bidder {
             return Ok(None);
         }
         let live = self.live_in(window, &next);
+        let market = self.market_of(window, live, source).await?;
+        let agreeing = match before.as_ref().filter(|it| it.is_superseded) {
+            Some(before) => self.agreeing_bids(&market, before, &after).await?,
+            None => Recognized::new(),
+        };
         let change = Change {
-            market: self.market_of(window, live, source).await?,
+            market,
+            agreeing,
             before,
             after,
             is_narrower,
@@ -115,6 +130,26 @@ impl Bidder {
             Ok(bears.then_some((all, change)))
         };
         self.host.compute(judging).await
+    }
+
+    /// Those of other folders that have the value which the market's standing bids would give them.
+    async fn agreeing_bids(
+        &self,
+        market: &Market,
+        before: &StandingBid,
+        after: &StandingBid,
+    ) -> Result<Recognized, Problem> {
+        // After a recovery, the backup is all that says what the lost device has bid.
+        let is_as_backed_up = before.is_restored && before.terms.bids_the_same_as(&after.terms);
+        let unreadable = match is_as_backed_up {
+            true => Unreadable::Agrees,
+            false => Unreadable::Differs,
+        };
+        let round = market.window.round;
+        // Sheets that have just been taken back have no receipts yet.
+        self.until_answered(round).await;
+        let guess = |bid: &Bid| market.value_for(market.lot(bid.auction)?, &bid.input);
+        Ok(self.recognize(round, guess, unreadable).await?)
     }
 
     /// False if it must be tried again.

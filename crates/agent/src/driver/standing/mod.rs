@@ -5,18 +5,15 @@ mod changing;
 mod confirming;
 mod counting;
 mod placing;
+mod recognizing;
 
 use super::{Bidder, ListSource, arrivals::Arrival};
 use crate::{
     model::{
-        problem::{Doubt, Kind, Problem},
+        problem::{Doubt, Problem},
         standing::{
-            Hindrances, StandingBid,
-            backup::hashes_of,
-            preview::Preview,
-            suiting::{self, Suiting},
-            terms::StandingTerms,
-            with_standing_bid,
+            Hindrances, StandingBid, backup::hashes_of, preview::Preview, suiting::Suiting,
+            terms::StandingTerms, with_standing_bid,
         },
         state::Change,
     },
@@ -225,19 +222,9 @@ impl Bidder {
         let has_its_price = |it: &StandingBid| {
             it.name == standing.name && it.terms.bids_the_same_as(&standing.terms)
         };
-        let rule = self.client.engine().program();
-        let must_say = standing.terms.only_suited.is_none()
-            && suiting::is_claimed(rule, &standing.terms.input);
-        if (must_say || !may_match_none) && !self.standing.lock().await.iter().any(has_its_price) {
+        if !may_match_none && !self.standing.lock().await.iter().any(has_its_price) {
             let preview = self.preview(standing.terms.clone()).await?;
-            if must_say && preview.unsuited > 0 {
-                let reason = format!(
-                    "it was not kept, because its bid does not suit {} of the {} open auctions within its limits, and those would use up its cap; give `only_suited`: true passes them over, and lets operators tell from where it bids what it suits",
-                    preview.unsuited, preview.matches
-                );
-                return Err(Problem::new(Kind::Conflict, reason));
-            }
-            if preview.matches == 0 && !may_match_none {
+            if preview.matches == 0 {
                 let reason = format!(
                     "{} No open auction matches, so it was not kept",
                     preview.summary

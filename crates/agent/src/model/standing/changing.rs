@@ -6,6 +6,7 @@
 use super::{
     StandingBid,
     choosing::Room,
+    confirming::Recognized,
     market::{Lot, Market, Reach},
 };
 use crate::model::{
@@ -29,6 +30,8 @@ pub struct Change {
     pub after: StandingBid,
     /// Whether it can be at odds with bids that this folder has not heard of.
     pub is_narrower: bool,
+    /// For one that was superseded: the bids of other folders that have the value which it would give them.
+    pub agreeing: Recognized,
 }
 
 pub fn refusal(reason: &str) -> Problem {
@@ -43,7 +46,9 @@ pub fn lowers_cap(before: &StandingBid, after: &StandingBid) -> bool {
 impl Change {
     /// Its place in the market, if its cap is new or lower. An unchanged cap may have been passed by hand.
     fn tightened(&self) -> Option<usize> {
-        let is_tighter = (self.before.as_ref()).is_none_or(|it| lowers_cap(it, &self.after));
+        // The copy that has superseded it may have had a higher one.
+        let is_lowered = |it: &StandingBid| it.is_superseded || lowers_cap(it, &self.after);
+        let is_tighter = self.before.as_ref().is_none_or(is_lowered);
         let mut standing = self.market.standing.iter();
         standing.position(|it| is_tighter && it.name == self.after.name)
     }
@@ -147,8 +152,11 @@ impl Change {
         };
         let foreign = Vec::from_iter(held.iter().filter(may_be_its_own));
         let is_live = market.standing.iter().any(|it| it.name == before.name);
-        let bids_the_same = is_live && before.terms.bids_the_same_as(&self.after.terms);
-        if !foreign.is_empty() && !bids_the_same {
+        let agrees = |bid: &&Bid| match before.is_superseded {
+            true => (self.agreeing).contains(&(bid.auction, bid.input.clone(), bid.slot)),
+            false => before.terms.bids_the_same_as(&self.after.terms),
+        };
+        if !foreign.iter().all(|it| is_live && agrees(it)) {
             return Some(FOREIGN);
         }
         let index = self.tightened()?;

@@ -40,7 +40,7 @@ pub struct StandingTerms {
     #[serde(default)]
     pub won_by: Option<String>,
     /// Whether it passes over the auctions that the rule says its value does not suit. Operators can then tell from where
-    /// it bids what the value suits. It must be given if such an auction is open.
+    /// it bids what the value suits. Without this it bids there too, and cannot win there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only_suited: Option<bool>,
 }

@@ -199,6 +199,24 @@ fn a_change_reaches_the_open_bids_or_is_refused() {
     assert_eq!(kept[0]["terms"]["value"]["linehaul"], "500.00");
 }
 
+/// Bug 3121. Programs for release 4760f03e know of no `only_suited`.
+#[test]
+fn one_that_does_not_suit_an_open_load_is_kept_and_shows_that_to_nobody_but_its_owner() {
+    let board = Board::new("freight");
+    board.post(1, &[NORFOLK; 2]);
+    board.close();
+    let carrier = board.agent("carrier-0");
+    let _running = carrier.start();
+    carrier.until("/v1/rounds/1/auctions", |it| it[1].is_object());
+    let mut too_small = offers(500, 2);
+    too_small["value"]["payload"] = 1.into();
+    keep(&carrier, "all", too_small);
+    until_in_force(&carrier, 1, 2);
+    carrier.until("/v1/standing-bids", |it| it[0]["state"] == "hindered");
+    board.close();
+    assert_eq!(wins(&carrier, 1), json!([0]));
+}
+
 #[test]
 fn a_cap_is_not_lowered_under_what_has_been_confirmed() {
     let board = Board::new("freight_confirmed");

@@ -47,6 +47,35 @@ fn a_backup_revives_no_standing_bid_that_was_removed_or_narrowed() {
     assert_eq!(wins(&backup, 6), json!([0, 1, 0, 1]));
 }
 
+/// Bug 3121. The copy's own price and cap are as they were, but not those of the open bids.
+#[test]
+fn a_backup_is_saved_again_only_as_the_open_bids_of_its_successor_are() {
+    let board = Board::new("freight");
+    let carrier = board.agent("carrier-0");
+    let running = carrier.start();
+    keep(&carrier, "all", offers(500, 1));
+    drop(running);
+    let backup = board.copy_of(&carrier);
+    let running = carrier.start();
+    keep(&carrier, "all", offers(400, 2));
+    board.post(1, &[NORFOLK; 3]);
+    board.close();
+    until_in_force(&carrier, 1, 2);
+    drop(running);
+
+    let _running = backup.start();
+    backup.until("/v1/standing-bids", |it| {
+        it[0]["state"] == "hindered" && it[0]["uncounted_round"] == 1
+    });
+    for stale in [offers(500, 1), offers(500, 2), offers(400, 1)] {
+        let (status, answer) = put(&backup, "all", stale);
+        assert_eq!(status, 409, "it is kept beside other open bids: {answer}");
+    }
+    keep(&backup, "all", offers(400, 2));
+    board.close();
+    assert_eq!(wins(&backup, 1), json!([2]));
+}
+
 #[test]
 fn withdrawing_everything_keeps_standing_bids_off_for_the_round() {
     let board = Board::new("freight");
