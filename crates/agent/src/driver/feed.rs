@@ -67,9 +67,24 @@ impl AgentContext {
     pub async fn next_events(&self, feed: Feed, after: u64) -> Result<Vec<Event>> {
         self.want(feed, after);
         let page = self.store.until(|it| next_page(it, feed, after)).await;
-        let mut events = self.events_on(page).await?.to_vec();
-        events.retain(|event| event.id > after);
-        Ok(events)
+        self.events_after(page, after, usize::MAX).await
+    }
+
+    /// Up to so many of a page's events after this position, with the repeats that follow it.
+    async fn events_after(&self, page: Page, after: u64, most: usize) -> Result<Vec<Event>> {
+        let is_past_its_own = {
+            let own = self.store.state().market.history.summary(page);
+            own.last(Feed::Events) <= after
+        };
+        // The advice to skip a damaged page must lead to its repeats.
+        let own = match is_past_its_own {
+            true => Arc::default(),
+            false => self.events_on(page).await?,
+        };
+        let history = &self.store.state().market.history;
+        let later = [&*own, history.repeats_after(page)].into_iter();
+        let later = later.flat_map(|all| &all[all.partition_point(|it| it.id <= after)..]);
+        Ok(later.take(most).cloned().collect())
     }
 
     /// Up to so many events after this position. If there are none yet, it waits so long for some.
@@ -86,13 +101,22 @@ impl AgentContext {
         self.events_at_hand(after, most).await
     }
 
-    /// Up to so many events after this position, once there is one.
-    pub async fn due_events(&self, after: u64, most: usize) -> Result<Vec<Event>> {
+    /// Up to so many events after this position, once there is one. They are for the webhook, which is
+    /// [owed](State::owed) what it has missed, and so gets no repeats.
+    pub async fn due_events(&self, mut after: u64, most: usize) -> Result<Vec<Event>> {
         self.want(Feed::Events, after);
-        self.store
-            .until(|it| next_page(it, Feed::Events, after))
-            .await;
-        self.events_at_hand(after, most).await
+        loop {
+            self.store
+                .until(|it| next_page(it, Feed::Events, after))
+                .await;
+            let mut events = self.events_at_hand(after, most).await?;
+            after = events.last().map_or(after, |it| it.id);
+            let history = &self.store.state().market.history;
+            events.retain(|it| history.repeat_with(it.id).is_none());
+            if !events.is_empty() {
+                return Ok(events);
+            }
+        }
     }
 
     async fn events_at_hand(&self, after: u64, most: usize) -> Result<Vec<Event>> {
@@ -103,14 +127,12 @@ impl AgentContext {
             let Some(page) = next(last).filter(|_| found.len() < most) else {
                 return Ok(found);
             };
-            let events = match self.events_on(page).await {
-                Ok(events) => events,
+            match self.events_after(page, last, most - found.len()).await {
+                Ok(events) => found.extend(events),
                 Err(error) if found.is_empty() => return Err(error),
                 // The advice to skip the damage must not reach a reader that lacks the events before it.
                 Err(_) => return Ok(found),
-            };
-            let later = &events[events.partition_point(|it| it.id <= last)..];
-            found.extend(later.iter().take(most - found.len()).cloned());
+            }
         }
     }
 
@@ -261,7 +283,12 @@ impl AgentContext {
         Ok(found)
     }
 
+    /// By its own id, or a repeat's.
     pub async fn award(&self, id: u64) -> Result<Option<Award>> {
+        let repeated = |it: &Event| it.award()?.repeats;
+        let id = (self.store.state().market.history.repeat_with(id))
+            .and_then(repeated)
+            .unwrap_or(id);
         let latest = self.find_awards(id.saturating_add(1), 1, |_| true).await?;
         Ok(latest.into_iter().find(|it| it.id == id))
     }

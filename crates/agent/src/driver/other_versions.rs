@@ -154,7 +154,12 @@ impl Bidder {
                 let taken = Change::Imported(deployment, page, Summary::default());
                 self.store.make(taken).await?;
             }
-            growing.extend(copied.is_none().then_some(page));
+            // It is too late to hold readers who may have been given later events. They get repeats.
+            let can_hold = {
+                let history = &self.store.state().market.history;
+                history.growing.contains(&page) || history.latest(Feed::Events) == 0
+            };
+            growing.extend((copied.is_none() && can_hold).then_some(page));
             let version = OtherVersion {
                 page,
                 is_caught_up: false,
@@ -263,7 +268,7 @@ impl Bidder {
             return Ok(false);
         };
         theirs.retain(|it| it.id < Page::loss(end, 0).start());
-        let all = events::number(page, theirs.clone())?;
+        let all = events::number_imported(page, theirs.clone());
 
         let last_told = self
             .store
@@ -276,19 +281,29 @@ impl Bidder {
         told.retain(|it| it.id <= last_told);
         let mut changes = Vec::new();
         if all != told {
+            let told = BTreeSet::from_iter(told.iter().map(Event::identity));
+            let new = all.iter().zip(theirs);
+            let new = Vec::from_iter(new.filter(|(it, _)| !told.contains(&it.identity())));
+            let missed = Vec::from_iter(new.iter().map(|(it, _)| (*it).clone()));
+            // One that fills a gap passes for told as soon as the page has it, also after a crash.
+            if missed.first().is_some_and(|it| it.id < last_told) {
+                let reading = Reading {
+                    missed: missed.clone(),
+                    ..Reading::default()
+                };
+                self.store.make(Change::Read(reading)).await?;
+            }
             self.keep(Shelf::Events, page, &all).await?;
-            let deployment = deployment_of(&other.market).into();
-            changes.push(Change::Imported(deployment, page, Summary::of(&all)));
             // A new folder's webhook is not sent that market's past.
             let delivered = other.store.state().market.delivered;
-            let told = BTreeSet::from_iter(told.iter().map(Event::identity));
-            let new = all.into_iter().zip(theirs);
-            let new =
-                new.filter(|(_, it)| Some(it.id) > delivered && !told.contains(&it.identity()));
+            let late = new.into_iter().filter(|(_, it)| Some(it.id) > delivered);
             changes.push(Change::Read(Reading {
-                late: new.map(|(event, _)| event).collect(),
+                late: late.map(|(it, _)| it.clone()).collect(),
+                missed,
                 ..Reading::default()
             }));
+            let deployment = deployment_of(&other.market).into();
+            changes.push(Change::Imported(deployment, page, Summary::of(&all)));
         }
         let copied = if unread.is_empty() {
             Some(Copied::Events)
@@ -336,8 +351,11 @@ impl Reader {
         let warn = |error: &_| {
             tracing::warn!("another version's events cannot be read for now: {error:#}")
         };
-        let events = events.inspect_err(warn).ok()?;
+        let mut events = events.inspect_err(warn).ok()?;
         let last = events.last().map_or(first, |it| it.id);
-        self.context.is_last_position(last).then_some(events)
+        let is_whole = self.context.is_last_position(last);
+        let history = &self.context.store.state().market.history;
+        events.retain(|it| history.repeat_with(it.id).is_none());
+        is_whole.then_some(events)
     }
 }

@@ -269,6 +269,7 @@ impl Bidder {
         if was_lost {
             reading.found.push(as_lost);
             reading.late = events::number(page, events.clone())?;
+            reading.missed.clone_from(&reading.late);
         }
         reading.pages.extend(self.keep_events(page, events).await?);
         Ok(reading)

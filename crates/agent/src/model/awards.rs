@@ -11,6 +11,10 @@ use utoipa::ToSchema;
 pub struct Award {
     /// That of its event. Ids rise, and are the same in every folder of the party. An offer, which is in no list of awards, has 0.
     pub id: u64,
+    /// Only in the stream and in events, for an award that the folder has learnt of when a reader may have been past
+    /// it: the id under which it is in the list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeats: Option<u64>,
     /// The window's close, in UTC.
     #[schema(format = DateTime)]
     pub time: String,

@@ -1,5 +1,6 @@
 //! A party's bids, and what has become of them.
 
+use super::confirming::{CONFIRM, Confirming};
 use bulkhead_client::{Fate, Progress, SheetWithValues};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::AuctionId;
@@ -208,10 +209,12 @@ impl Bid {
             && self.content.value == *value
     }
 
-    /// Whether it may count, and is for its auction. What is given for a whole group only travels there.
+    /// Whether it may count, and can win its auction. What is given for a whole group only travels there, and an answer
+    /// to an offer wins nothing by itself.
     pub fn competes(&self, interface: &Interface) -> bool {
+        let is_answer = self.input == CONFIRM && Confirming::of(interface).is_some();
         let mut inputs = interface.inputs.iter();
-        self.may_count() && inputs.any(|it| it.name == self.input && !it.of_group)
+        self.may_count() && !is_answer && inputs.any(|it| it.name == self.input && !it.of_group)
     }
 
     /// The value must be in the form that its schema gives.

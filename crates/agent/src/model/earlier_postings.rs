@@ -123,10 +123,14 @@ impl Pairing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::model::{
+        loads::{Effect, UnlistedRows},
+        state::State,
+    };
     use serde_json::json;
 
-    /// Each row is a reference, a version and its miles. Gives what an award of each auction would end.
-    fn ends(rows: &[(u64, u64, Option<u32>)], listed_miles: &[u32]) -> Value {
+    /// Each row is a reference, a version and its miles. Gives an award of each auction, and what it would end.
+    fn awards(rows: &[(u64, u64, Option<u32>)], listed_miles: &[u32]) -> Vec<(Award, Vec<Load>)> {
         let row = |&(reference, version, miles): &(u64, u64, Option<u32>)| {
             ((reference, version), miles.map(|it| json!({"miles": it})))
         };
@@ -140,10 +144,17 @@ mod tests {
         let pairing = Postings { rows }.pair_with(&results);
         let ended = |mut award: Award| {
             award.reference = pairing.reference_of(&award);
-            let loads = pairing.ended_by(&award).into_iter();
-            Value::from_iter(loads.map(|it| format!("{} {}", it.reference, it.state)))
+            let loads = pairing.ended_by(&award);
+            (award, loads)
         };
         awards.into_iter().map(ended).collect()
+    }
+
+    fn ends(rows: &[(u64, u64, Option<u32>)], listed_miles: &[u32]) -> Value {
+        let line = |it: &Load| format!("{} {}", it.reference, it.state);
+        let all = awards(rows, listed_miles).into_iter();
+        all.map(|(_, ended)| Value::from_iter(ended.iter().map(line)))
+            .collect()
     }
 
     #[test]
@@ -179,5 +190,31 @@ mod tests {
             ends(&[(1, 1, Some(5)), (2, 1, Some(5))], &[5, 5, 5]),
             json!([both, both, both])
         );
+    }
+
+    /// Bug 1327. Format 12 did not record which of these auctions were the postings, so each way must be safe.
+    #[test]
+    fn an_award_that_fits_two_postings_names_neither_and_keeps_both_from_a_second_award() {
+        let rows = [(1, 1, Some(5)), (2, 1, Some(5))];
+        for (award, ended) in awards(&rows, &[5, 5, 5]) {
+            assert_eq!(award.reference, None);
+            let mut state = State::default();
+            for change in state.market.end_elsewhere(&ended) {
+                state.apply(change);
+            }
+            for reference in [1, 2] {
+                let load = state
+                    .market
+                    .loads
+                    .get(&reference.into(), &UnlistedRows::new());
+                let load = load.expect("a posting that may have been awarded is forgotten");
+                assert_eq!(load.state, LoadState::Unknown);
+                let unasked = load.effect_of_posting(&BTreeSet::new());
+                assert!(
+                    matches!(unasked, Effect::TendersAgain(it) if it.contains("may have been awarded"))
+                );
+                assert!(matches!(load.effect_of_posting(&[0].into()), Effect::New));
+            }
+        }
     }
 }

@@ -19,7 +19,8 @@ use utoipa::ToSchema;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
-    /// Ids rise, with gaps. Every folder of the party gives an event the same one.
+    /// Ids rise, with gaps. Every folder of the party gives an event the same one. A folder that learns of an event when
+    /// a reader may be past it also repeats it at the end, under the same key.
     pub id: u64,
     /// Names what has happened. Unlike the id, it differs between parties.
     pub key: String,
@@ -116,6 +117,23 @@ impl Event {
         Some(Self::new(market, &subject, news(load.clone())))
     }
 
+    #[must_use]
+    fn with_id(mut self, id: u64) -> Self {
+        self.id = id;
+        if let News::AwardMade(award) = &mut self.news {
+            award.id = id;
+        }
+        self
+    }
+
+    #[must_use]
+    pub fn repeated_as(mut self, id: u64) -> Self {
+        if let News::AwardMade(award) = &mut self.news {
+            award.repeats = Some(award.id);
+        }
+        self.with_id(id)
+    }
+
     /// The award that it makes.
     pub fn award(&self) -> Option<&Award> {
         match &self.news {
@@ -143,29 +161,38 @@ impl Event {
 }
 
 /// Gives a page's events their ids.
-pub fn number(page: Page, mut events: Vec<Event>) -> Result<Vec<Event>> {
+pub fn number(page: Page, events: Vec<Event>) -> Result<Vec<Event>> {
     // A folder that has lost a stage's offers cannot count their drops, so what follows those does not depend on them.
     let drops_max = match page.source() {
         Source::Stage { stage: 1.., .. } => page.room() / 2,
         _ => 0,
     };
     let mut place = 0;
-    for event in &mut events {
+    let numbered = |event: Event| {
         if !matches!(event.news, News::AwardDropped(_)) {
             place = drops_max.max(place);
         }
         place += 1;
-        event.id = page.start() + place;
-        if let News::AwardMade(award) = &mut event.news {
-            award.id = event.id;
-        }
-    }
+        event.with_id(page.start() + place)
+    };
+    let events = events.into_iter().map(numbered).collect();
     ensure!(
         place <= page.room(),
         "a party can have {} events in one stage",
         page.room() - drops_max
     );
     Ok(events)
+}
+
+/// Gives another market's events, which have their ids there, those of the page on which this market shows them. None
+/// is counted from an earlier stage's, which a folder may lack.
+pub fn number_imported(page: Page, events: Vec<Event>) -> Vec<Event> {
+    let mut last = page.start();
+    let numbered = |event: Event| {
+        last = page.place_of_imported(event.id).max(last + 1);
+        event.with_id(last)
+    };
+    events.into_iter().map(numbered).collect()
 }
 
 /// An event that has been told keeps its words, although a profile or a schedule has changed since. It only gains
@@ -245,6 +272,7 @@ impl Stage<'_> {
             let reference = result.load.and_then(|id| self.loads.reference_of(id));
             let award = Award {
                 id: 0,
+                repeats: None,
                 time: self.time.clone(),
                 deployment: self.rule.deployment.clone(),
                 round: self.results.round,

@@ -39,6 +39,9 @@ pub struct History {
     lost: BTreeSet<LostRound>,
     /// The pages of the rule's other versions on which some event is still due. No reader is let past one.
     pub growing: BTreeSet<Page>,
+    /// By the page that they follow.
+    #[serde(default)]
+    repeats: BTreeMap<Page, Vec<Event>>,
     /// How many clusters came before the one whose rounds these are. Only a folder of an earlier release can be behind.
     pub ancestors: Option<usize>,
 }
@@ -60,6 +63,9 @@ pub struct Reading {
     pub found: Vec<LostRound>,
     /// Those of its events that the webhook may be past.
     pub late: Vec<Event>,
+    /// Those that a reader of the feed may be past.
+    #[serde(default)]
+    pub missed: Vec<Event>,
 }
 
 impl Summary {
@@ -94,6 +100,7 @@ impl Reading {
         self.lost.extend(other.lost);
         self.found.extend(other.found);
         self.late.extend(other.late);
+        self.missed.extend(other.missed);
     }
 }
 
@@ -120,6 +127,7 @@ impl History {
     }
 
     pub fn take_in(&mut self, reading: Reading) {
+        self.repeat(reading.missed);
         for (page, summary) in reading.pages {
             if summary == Summary::default() {
                 self.pages.remove(&page);
@@ -143,6 +151,40 @@ impl History {
         }
         self.lost.extend(reading.lost);
         self.lost.retain(|it| !reading.found.contains(it));
+    }
+
+    /// Tells again those of these new events that are before the last that a reader can have been given.
+    fn repeat(&mut self, mut events: Vec<Event>) {
+        let is_reached = |page: &&Page| self.growing.first().is_none_or(|held| *page <= held);
+        let Some(&page) = self.pages.keys().rfind(is_reached) else {
+            return;
+        };
+        let last = self.last_on(page, Feed::Events);
+        let repeated = BTreeSet::from_iter(self.repeats.values().flatten().map(|it| &it.key));
+        events.retain(|it| it.id < last && !repeated.contains(&it.key));
+        events.sort_by_key(|it| it.id);
+        let ids = page.repeats().start.max(last + 1)..page.repeats().end;
+        for (id, event) in ids.zip(events) {
+            let repeats = self.repeats.entry(page).or_default();
+            repeats.push(event.repeated_as(id));
+        }
+    }
+
+    pub fn repeats_after(&self, page: Page) -> &[Event] {
+        self.repeats.get(&page).map_or(&[], Vec::as_slice)
+    }
+
+    /// `None` unless the id is a repeat's.
+    pub fn repeat_with(&self, id: u64) -> Option<&Event> {
+        let (_, repeats) = self.repeats.range(..=last_page_before(id)?).next_back()?;
+        let place = repeats.binary_search_by_key(&id, |it| it.id).ok()?;
+        Some(&repeats[place])
+    }
+
+    /// With its repeats.
+    fn last_on(&self, page: Page, feed: Feed) -> u64 {
+        let of_repeats = Summary::of(self.repeats_after(page));
+        of_repeats.last(feed).max(self.summary(page).last(feed))
     }
 
     fn whole(&self, feed: Feed) -> &RangeSet<u64> {
@@ -170,7 +212,7 @@ impl History {
 
     /// The highest id that the folder has, or 0.
     pub fn latest(&self, feed: Feed) -> u64 {
-        let mut ids = self.pages.values().rev().map(|it| it.last(feed));
+        let mut ids = self.pages.keys().rev().map(|it| self.last_on(*it, feed));
         ids.find(|id| *id > 0).unwrap_or(0)
     }
 
@@ -204,7 +246,7 @@ impl History {
     /// since the reader would never come back for that. `listed` is the last round whose listing has been read.
     pub fn next_page(&self, feed: Feed, after: u64, listed: u64) -> Option<Page> {
         let mut pages = self.pages.range(Page::of(after)..);
-        let (&page, _) = pages.find(|(_, summary)| summary.last(feed) > after)?;
+        let (&page, _) = pages.find(|(page, _)| self.last_on(**page, feed) > after)?;
         if self.growing.range(Page::of(after)..page).next().is_some() {
             return None;
         }

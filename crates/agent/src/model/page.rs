@@ -4,7 +4,9 @@
 //! and its place there. No folder counts anything, so a reader's last id means the same to every folder of its party.
 //!
 //! What tells of a stage's loss has a page of its own, so no id names two events. The events of the rule's other
-//! versions of format 12 come before round 0, each market's on one page.
+//! versions of format 12 come before round 0, each market's on one page, where their ids follow from its record too.
+//!
+//! The end of each page is for *repeats*: events that a folder has learnt of when a reader may have been past them.
 
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -12,10 +14,16 @@ use std::ops::Range;
 const PAGE_IDS: u64 = 1 << 20;
 /// From here on, a page's ids tell of the loss of the next stage.
 const FIRST_OF_LOSS: u64 = PAGE_IDS / 2;
-/// A rule has 255 stages at most. Ids stay below 2^53, which JavaScript needs, for 33 million rounds.
+const REPEAT_IDS: u64 = PAGE_IDS / 8;
+/// A rule has 255 stages at most.
 const ROUND_IDS: u64 = 256 * PAGE_IDS;
-/// The ids from here to round 0 are for [`Page::imported`]. Earlier releases gave out the ones below.
-const FIRST_IMPORTED: u64 = ROUND_IDS / 2;
+/// Round 0 begins here. Ids stay below 2^53, which JavaScript needs, for 32 million rounds, and have the 15 digits
+/// that a spreadsheet keeps for 2.6 million.
+const FIRST_OF_RECORD: u64 = 1 << 48;
+/// Those of each [imported](Page::imported) page. Earlier releases gave out ids below the first such page.
+const IMPORTED_IDS: u64 = 1 << 42;
+/// An imported page has places for a listing and seven stages in each round, and for half a million rounds.
+const IMPORTED_ROUND_IDS: u64 = 8 * PAGE_IDS;
 
 /// It is the id just before its first event.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,12 +54,19 @@ impl Page {
 
     /// Those before round 0, beginning with the one that a deployment's events take unless another's have it.
     pub fn imported(deployment: u64) -> impl Iterator<Item = Self> {
-        let count = (ROUND_IDS - FIRST_IMPORTED) / PAGE_IDS;
-        (0..count).map(move |it| Self(FIRST_IMPORTED + (deployment + it) % count * PAGE_IDS))
+        let count = FIRST_OF_RECORD / IMPORTED_IDS - 1;
+        (0..count).map(move |it| Self((1 + (deployment + it) % count) * IMPORTED_IDS))
+    }
+
+    /// Where an imported page has the event that has this id in its own market. Beyond the places, ids are only counted.
+    pub fn place_of_imported(self, own_id: u64) -> u64 {
+        let last_round = IMPORTED_IDS / IMPORTED_ROUND_IDS - 3;
+        let in_round = (own_id % ROUND_IDS).min(IMPORTED_ROUND_IDS - PAGE_IDS / 2);
+        self.0 + round_at(own_id).min(last_round) * IMPORTED_ROUND_IDS + in_round
     }
 
     pub fn listing(round: u64) -> Self {
-        Self(round.saturating_add(1).saturating_mul(ROUND_IDS))
+        Self(FIRST_OF_RECORD.saturating_add(round.saturating_mul(ROUND_IDS)))
     }
 
     pub fn stage(round: u64, stage: u8) -> Self {
@@ -59,22 +74,31 @@ impl Page {
         Self(Self::listing(round).0.saturating_add(offset))
     }
 
-    /// Just before the stage's own, so a reader finds what turns up by asking again from here.
+    /// Just before the stage's own.
     pub fn loss(round: u64, stage: u8) -> Self {
         Self(Self::stage(round, stage).0 - FIRST_OF_LOSS)
     }
 
-    /// How many events fit on it.
+    /// How many events fit on it, beside repeats.
     pub fn room(self) -> u64 {
-        match self.source() {
-            Source::Import => PAGE_IDS - 1,
-            _ => FIRST_OF_LOSS - 1,
-        }
+        self.repeats().start - self.0 - 1
     }
 
-    /// The page of the record that an event with this id is on, or would be.
+    /// The ids of the repeats that follow its own events.
+    pub fn repeats(self) -> Range<u64> {
+        let end = match self.source() {
+            Source::Import => self.0 + IMPORTED_IDS,
+            _ => self.0 + FIRST_OF_LOSS,
+        };
+        end - REPEAT_IDS..end
+    }
+
+    /// The page that an event with this id is on, or would be. For one that tells of a loss, it is the page before.
     pub fn of(id: u64) -> Self {
-        Self(id - id % PAGE_IDS)
+        match source_of(id) {
+            Source::Import => Self(id - id % IMPORTED_IDS),
+            _ => Self(id - id % PAGE_IDS),
+        }
     }
 
     /// As a reader's position, it stands before the page's events and after all earlier ones.
@@ -83,9 +107,10 @@ impl Page {
     }
 
     pub fn source(self) -> Source {
-        let Some(round) = (self.0 / ROUND_IDS).checked_sub(1) else {
+        if self.0 < FIRST_OF_RECORD {
             return Source::Import;
-        };
+        }
+        let round = round_at(self.0);
         let place = (self.0 % ROUND_IDS / PAGE_IDS) as u8;
         if self.0 % PAGE_IDS >= FIRST_OF_LOSS {
             return Source::Loss {
@@ -120,12 +145,12 @@ pub fn position_after(ids: &Range<u64>) -> u64 {
 
 /// Whether a reader can have this position from this release. An earlier one's would skip events, or repeat them.
 pub fn is_position(id: u64) -> bool {
-    id == 0 || id >= FIRST_IMPORTED
+    id == 0 || id >= IMPORTED_IDS
 }
 
 /// The round that a position is in. What is imported comes before round 0.
 pub fn round_at(id: u64) -> u64 {
-    (id / ROUND_IDS).saturating_sub(1)
+    id.saturating_sub(FIRST_OF_RECORD) / ROUND_IDS
 }
 
 pub fn ids_of_rounds(rounds: Range<u64>) -> Range<u64> {

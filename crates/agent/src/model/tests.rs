@@ -1,5 +1,10 @@
 use super::results::AuctionResult;
-use super::{awards::Award, *};
+use super::{
+    awards::Award,
+    events::{Event, News},
+    page::Page,
+    *,
+};
 use bulkhead_compiler::{Options, compile};
 use bulkhead_language::interface::Interface;
 use serde_json::{Value, json};
@@ -200,4 +205,25 @@ fn a_public_party_that_may_not_be_the_winner_neither_ends_loads_nor_counts_wins(
     let upgraded = interface_with("output awarded to operators = best;");
     assert_eq!(post(&upgraded, Some(9)), None);
     assert_eq!(stand(&upgraded), Ok(None));
+}
+
+/// Bug 3000. A folder may have a gap in the other version's history, or the operators may have lost a round of it.
+#[test]
+fn another_versions_events_have_the_same_ids_in_a_folder_that_lacks_an_earlier_stage() {
+    let page = Page::imported(0).next().unwrap();
+    let ids = |stages: &[(u64, u8)]| {
+        let of_stage = |&(round, stage): &(u64, u8)| {
+            let event = Event::new("carrier-0", "", News::AwardMade(award("Reno")));
+            events::number(Page::stage(round, stage), vec![event; 2]).unwrap()
+        };
+        let own = stages.iter().flat_map(of_stage).collect();
+        Vec::from_iter(events::number_imported(page, own).iter().map(|it| it.id))
+    };
+    let whole = ids(&[(1, 0), (1, 1), (2, 0), (400_000, 6)]);
+    assert_eq!(ids(&[(1, 1), (2, 0), (400_000, 6)]), whole[2..]);
+    assert_eq!(ids(&[(400_000, 6)]), whole[6..]);
+
+    let beyond = ids(&[(1, 254), (2, 0), (9_000_000, 0), (9_000_001, 0)]);
+    assert!(beyond.is_sorted_by(|one, next| one < next));
+    assert!(beyond.iter().all(|it| *it < page.repeats().start));
 }

@@ -74,12 +74,40 @@ fn a_folder_that_is_restored_or_new_resumes_at_any_id_that_another_has_given() {
             for path in [
                 "events?after=41",
                 "awards/stream?after=41",
-                "events?after=9000000000000",
+                "events?after=900000000000000",
             ] {
                 assert_eq!(carrier.ask("GET", path, Value::Null).await.0, 422, "{path}");
             }
         },
     );
+}
+
+/// Finding 3305.
+#[test]
+fn an_answer_without_a_bid_is_no_lost_bid() {
+    let setup = Setup {
+        source: CONFIRMED,
+        ..Setup::default()
+    };
+    in_market(1, setup, async |mut market| {
+        let shipper = market.folder(SHIPPER, "office").await;
+        let carrier = market.folder(CARRIER, "cab").await;
+        let load = |name| json!({"reference": name, "parameters": {"miles": 5}});
+        shipper
+            .must("POST", "loads", json!([load("A"), load("B")]))
+            .await;
+        market.close(2).await;
+        let bid = json!([{"auction": 0, "value": 9}]);
+        carrier.must("POST", "rounds/1/bids/offers", bid).await;
+        market.close(1).await;
+        carrier
+            .must("PUT", "rounds/1/bids/confirm/1/0", json!(true))
+            .await;
+        market.close(1).await;
+        let bidder = carrier.context.bidder().await.ok().unwrap();
+        let lost = json!(bidder.lost_bids(1).await.ok().unwrap());
+        assert_eq!(column(lost.as_array().unwrap(), "/auction"), json!([0]));
+    });
 }
 
 /// Has a carrier win a load of `lane`, two rounds from now.

@@ -310,21 +310,18 @@ pub(super) async fn share(
         let page = state.import_page(deployment_of(name));
         let page = page.context("the folder has served in too many markets")?;
         let own_pages = pages_of(told, market);
-        let places = Vec::from_iter(own_pages.values().flatten().copied());
-        let events = renumber(page, &places, told)?;
+        let mut own = Vec::new();
+        for (page, places) in &own_pages {
+            own.extend(renumber(*page, places, told)?);
+        }
+        let events = events::number_imported(page, own.clone());
         store.keep(name, Shelf::Events, page, &events).await?;
         state
             .imported
             .insert(deployment_of(name).into(), (page, Summary::of(&events)));
-        let shown_on = if name == attended {
-            own_pages
-        } else {
-            [(page, places)].into()
-        };
-        for (page, places) in shown_on {
-            for (event, place) in renumber(page, &places, told)?.into_iter().zip(places) {
-                as_shown[place] = event;
-            }
+        let shown = if name == attended { own } else { events };
+        for (event, place) in shown.into_iter().zip(own_pages.into_values().flatten()) {
+            as_shown[place] = event;
         }
     }
     let due = as_shown.into_iter().zip(told).filter(|(_, it)| it.is_due);

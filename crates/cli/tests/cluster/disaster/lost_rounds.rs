@@ -125,8 +125,27 @@ fn a_folder_that_was_off_tells_of_the_loss_of_later_wins_and_of_what_turns_up() 
     }
     let running = agent.start();
     agent.until("/v1/status", |it| it["lost_rounds"] == json!([]));
-    let since = agent.until(&format!("/v1/events?after={}", events[0]["id"]), |_| true);
+    // Promise P210: a reader that only ever goes on from its last id misses no award.
+    let last = &events[1]["id"];
+    let repeats = agent.until(&format!("/v1/events?after={last}"), |_| true);
+    assert_eq!(told(&repeats), ["award.made 1"], "a reader misses an award");
+    let mut stream = agent.events(&format!("/v1/awards/stream?after={last}"), "");
+    assert_eq!(stream.next().unwrap(), repeats[0]["data"]);
+    agent.text(&format!("/v1/awards/{}/proof", repeats[0]["id"]));
+    assert_eq!(
+        agent
+            .until("/v1/awards", |_| true)
+            .as_array()
+            .unwrap()
+            .len(),
+        2
+    );
+
+    let mut since = agent.until(&format!("/v1/events?after={}", events[0]["id"]), |_| true);
+    assert_eq!(since.as_array_mut().unwrap().pop().unwrap(), repeats[0]);
     assert_eq!(told(&since), ["award.made 1", "award.made 3"]);
+    assert_eq!(repeats[0]["key"], since[0]["key"]);
+    assert_eq!(repeats[0]["data"]["repeats"], since[0]["id"]);
     assert_eq!(next_delivery(&receiver), since[0]);
     agent.until("/v1/rounds/1/results", |it| it[0]["lost"] == false);
 
@@ -135,6 +154,8 @@ fn a_folder_that_was_off_tells_of_the_loss_of_later_wins_and_of_what_turns_up() 
     agent.lose_folder();
     let _running = agent.start();
     agent.until("/v1/events", |it| *it == since);
+    let after_the_repeat = format!("/v1/events?after={}", repeats[0]["id"]);
+    assert_eq!(agent.until(&after_the_repeat, |_| true), json!([]));
 }
 
 #[test]

@@ -137,6 +137,48 @@ fn wins_and_awards_under_the_earlier_version_are_told_once_and_none_is_tendered_
     shipper.until("/v1/loads/202", |it| it["state"] == "waiting");
 }
 
+/// Bug 3000. The carrier has nothing in the earlier version's open rounds when its readers are let past them.
+#[test]
+fn a_reader_gets_a_win_that_another_device_makes_under_the_earlier_version_just_afterwards() {
+    let _turn = Turn::take();
+    let (_port, site) = unpack("versions", RECEIVER);
+    migrate(&site, 0..7, |command| drop(command.succeeds()));
+    let _nodes = site.start(0..7);
+    site.await_all_ready();
+    let [shipper, carrier] = ["shipper", "carrier"].map(|it| Agent::at(site.path(it)));
+    let _running = [shipper.start(), carrier.start()];
+    let win = |agent: &Agent, round: u32, auction: u32| {
+        agent.until(&format!("/v1/rounds/{round}/auctions"), |it| {
+            it[0].is_object()
+        });
+        let request = format!("PUT /v1/rounds/{round}/bids/offers/{auction}/0");
+        let (status, answer) = agent.ask(&request, r#"{"linehaul": 500, "fuel": 0, "transit": 4}"#);
+        assert_eq!(status, 200, "{answer}");
+    };
+    shipper.until("/v1/status", |it| it["has_all_awards"] == true);
+    assert_eq!(post(&shipper, 601, "").0, 200);
+    close(&site, "lane-2", 0);
+    win(&carrier, 1, 0);
+    close(&site, "lane-2", 1);
+    let feed = carrier.until("/v1/events", |it| awards_in(it).len() == 3);
+    let position = &feed.as_array().unwrap().last().unwrap()["id"];
+
+    let phone = new_folder_of(&carrier, site.path("phone"));
+    site.run("bidder phone init --cluster cluster.toml --deployment lane")
+        .succeeds();
+    let _phone = phone.start();
+    win(&phone, 3, 1);
+    close(&site, "lane", 3);
+    carrier.until("/v1/awards", |it| it[3].is_object());
+    let news = carrier.until(&format!("/v1/events?after={position}"), |_| true);
+    let award = &news[0]["data"];
+    assert_eq!(
+        json!([award["deployment"], award["round"], award["auction"]]),
+        json!(["lane", 3, 1]),
+        "a reader misses a win"
+    );
+}
+
 #[test]
 fn a_new_folder_under_either_version_knows_what_was_awarded_before_the_migration() {
     let _turn = Turn::take();
