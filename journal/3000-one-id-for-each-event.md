@@ -40,6 +40,8 @@ The cost: a reader from 0 waits for at most three of the old version's closes, o
 Three corners remain, by reading. If such a device first bids in those three rounds after the others have looked, their lists and webhooks get the award, and readers that are past it do not.
 An old folder with a gap in its history numbers the other version's awards anew once it has reached the operators. A disaster that loses a round of the other version shifts that page's later ids in folders that lack it.
 
+[4042](4042-repeats.md) has ended these three, and the cost to a reader of a lost stage.
+
 ## Tests
 
 `formats::twelve` and `formats::versions` compare every id and key of migrated folders with a new one's. `a_folder_that_was_off_tells_of_the_loss_of_later_wins_and_of_what_turns_up` does so for a lost stage.

@@ -29,3 +29,5 @@ No cap rests on the claim's truth, since the agent only bids less.
 It is written when a standing bid changes, and not when it wins: a new folder counts the wins since, as a restored one does.
 
 They come back switched off. Recovery is what an owner does after a theft, and a thief's device could write the backup. A second device also cannot tell whether the first is still bidding.
+
+[4041](4041-a-standing-bid-that-does-not-suit.md) has taken back the refusal of a program that says nothing.

@@ -22,3 +22,6 @@ A result names its load, so an equal auction of the administrators no longer mat
 For a round from before the migration, the agent pairs the party's own sheets with its results. Where an equal auction leaves that open, no record can tell, so it calls each such posting `unknown` and posts it only on its owner's word.
 It first paired only by counting equal parameters, which gave up beside any equal auction. It now also uses that one party's postings were listed in a row: `its_neighbours_tell_a_posting_from_an_equal_auction_of_the_administrators`.
 Two rows that fit equally well stay open for good, as they did in 4760f03e.
+
+That is a limit of the old data: its records have an auction's parameters, and neither its reference nor who listed it. The answer there is safe.
+`an_award_that_fits_two_postings_names_neither_and_keeps_both_from_a_second_award` shows that for each auction that could have been the one awarded.

@@ -19,4 +19,6 @@ One lead is from reading only. `up` reports once five operators are ready, and t
 
 **A fourth.** `verify/scenarios/failed_sync.sh` once found that not all seven workers served within 90 s of their restart, on a machine with a load of 300. Twenty more runs passed. It now prints the status and the workers' logs there.
 
-**A fifth.** In the browser test of `freight_confirmed`, a click on *Results* at the close once left that tab hidden. A shift of the layout is suspected, and not shown. The test now clicks once the results have come.
+**A fifth.** In the browser test of `freight_confirmed`, a click on *Results* at the close once left that tab hidden. The cause was a shift of the layout: the banner of an offer came above the tabs, between the press and the release. A phone's header did the same when it got the company's name.
+The tabs are now the first thing on the page, and their badge takes no room. A header of fixed height would have cut its text off on a phone.
+`a click on a tab counts although an offer comes between its press and its release` failed with "the click is lost" before. The test of the examples clicks at the close again.
