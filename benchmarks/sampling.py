@@ -6,7 +6,8 @@ import resource
 import socket
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -29,6 +30,10 @@ class Sample(NamedTuple):
     sent_bytes: int = 0
     disk_busy_s: float = 0
     lost_packets: int = 0
+    # The part of `own_cpu_s` that was spent in the kernel.
+    own_kernel_s: float = 0
+    # Cores that were idle while something waited for a disk.
+    disk_wait_s: float = 0
 
 
 def read_proc(number: int | None, file: str) -> str:
@@ -48,6 +53,16 @@ def in_sessions(leaders: Iterable[int | None]) -> list[int]:
     sessions = set(map(str, leaders))
     numbers = (int(name) for name in os.listdir("/proc") if name.isdigit())
     return [number for number in numbers if sessions.intersection(status_of(number)[3:4])]
+
+
+def threads(process: int) -> list[Path]:
+    return list(Path(f"/proc/{process}/task").glob("*"))
+
+
+def hold_to(process: int, cores: Collection[int]) -> None:
+    for thread in threads(process):
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread.name), cores)
 
 
 def interface_towards(host: str) -> str:
@@ -73,14 +88,16 @@ class Meter:
         self.sent = Path("/sys/class/net", interface, "statistics/tx_bytes")
         # A process that has ended keeps its last figure.
         self.ticks: dict[int, int] = {}
+        self.kernel_ticks: dict[int, int] = {}
 
     def sample(self, processes: Iterable[int]) -> Sample:
         pages = 0
         for number in processes:
             if fields := status_of(number):
                 self.ticks[number] = int(fields[11]) + int(fields[12])
+                self.kernel_ticks[number] = int(fields[12])
                 pages += int(fields[21])
-        user, nice, system, _idle, _waiting, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+        user, nice, system, _idle, waiting, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
         disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
         return Sample(
             at=round(time.time(), 3),
@@ -91,6 +108,8 @@ class Meter:
             sent_bytes=int(self.sent.read_text()),
             disk_busy_s=sum(int(disk[12]) for disk in disks if Path("/sys/block", disk[2], "device").exists()) / 1000,
             lost_packets=lost_packets(),
+            own_kernel_s=sum(self.kernel_ticks.values()) / TICKS_A_SECOND,
+            disk_wait_s=waiting / TICKS_A_SECOND,
         )
 
 
