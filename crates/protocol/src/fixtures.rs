@@ -331,6 +331,7 @@ pub fn resumption(ledger: &Ledger) -> Entry {
     Entry::Resumption(crate::resumption::Resumption {
         reports: Digest::of("reports", &ledger.height()),
         survivors: (0..3).map(OperatorId).collect(),
+        first_windows: Vec::from_iter(ledger.deployments().iter().map(|it| it.first_open())),
         lost_rounds: Default::default(),
         stopped: Default::default(),
     })

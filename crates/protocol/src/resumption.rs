@@ -9,7 +9,7 @@ use crate::{
     folder::Folder,
     incarnation::{NewIncarnation, Scope},
 };
-use bulkhead_primitives::{DeploymentId, Digest, OperatorId};
+use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Window};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -19,6 +19,9 @@ pub struct Resumption {
     pub reports: Digest,
     /// The operators that have kept their disks, and have left the old consensus epoch for good.
     pub survivors: BTreeSet<OperatorId>,
+    /// Of each deployment, the first window that no report shows to be agreed by a final block. The new branch
+    /// has these and all later ones.
+    pub first_windows: Vec<Window>,
     /// The rounds whose records no survivor has or can make. That takes damage to their disks too.
     pub lost_rounds: BTreeSet<(DeploymentId, u64)>,
     /// The deployments that cannot go on without those. All their rounds that are yet to clear are among the lost.

@@ -44,6 +44,10 @@ impl Plan {
         let mut directory = follow_keys(cluster, &reports);
         let checked = of_the_latest_branch(directory.cluster(), reports, ignore)?;
         let (reports, (log, mut before, verifier)) = split_off_longest(checked);
+        // With a fifth fault, the lost machines may have passed a notarized block over, and cleared its window on
+        // other sheets. So such a window gets new pads. With four it has no head yet: an honest survivor would have
+        // signed that, and so would have the block as final.
+        let first_windows = Vec::from_iter(before.deployments().iter().map(|it| it.first_open()));
         let ends = reports.values().map(|it| &it.log);
         let blocks = ends.clone().flat_map(|it| &it.pending);
         let mut lots = UnsignedLots::after(verifier, blocks, ends.flat_map(|it| &it.certificates));
@@ -75,6 +79,7 @@ impl Plan {
         let resumption = Entry::Resumption(Resumption {
             reports: Digest::of("reports of a disaster", &(nonces, lots.tip(), &erased)),
             survivors: reports.keys().copied().collect(),
+            first_windows,
             lost_rounds: (0..).zip(&stock).flat_map(lost).collect(),
             stopped: stopped.map(|(id, _)| id).collect(),
         });
@@ -90,6 +95,11 @@ impl Plan {
             erased,
             stock,
         })
+    }
+
+    /// The ledger with which the cluster goes on.
+    pub fn ledger(&self) -> &Ledger {
+        &self.after
     }
 
     /// The digest of its last block.

@@ -23,6 +23,7 @@ enum Safeguard {
     JoinsOnce,
     AwaitsEverySurvivor,
     NamesPadsByBranch,
+    RenamesWhatIsNotFinal,
     NamesGatesByResumption,
 }
 
@@ -37,7 +38,17 @@ struct Disaster {
 struct Plan {
     /// The operators before this one are its survivors.
     survivors: usize,
-    has_agreement: bool,
+    agreement: Agreement,
+}
+
+/// What a report or a plan has of a block that agrees the window. A plan takes the highest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Agreement {
+    None,
+    /// An earlier block, which was notarized and then left behind. Its set differs by a sheet that was not saved.
+    PassedOver,
+    Notarized,
+    Final,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -47,8 +58,7 @@ struct Operator {
     /// Its disk has the block and the notarization.
     has_finalized: bool,
     has_delivered: bool,
-    /// Whether its report shows the agreement.
-    report: Option<bool>,
+    report: Option<Agreement>,
     is_fenced: bool,
     joined: BTreeSet<Plan>,
     /// Whether its book has the withdrawal, once its worker has recovered.
@@ -76,6 +86,12 @@ enum Step {
     Recover(usize),
     /// By the seals of all operators but one.
     AgreeAnew(Plan, usize),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Inputs {
+    has_withdrawal: bool,
+    is_passed_over: bool,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -109,13 +125,19 @@ impl Disaster {
             true => REPORTS_MIN,
             false => 1,
         };
-        let both = |survivors| {
-            [false, true].map(|has_agreement| Plan {
+        let agreements = [
+            Agreement::None,
+            Agreement::PassedOver,
+            Agreement::Notarized,
+            Agreement::Final,
+        ];
+        let all = |survivors| {
+            agreements.map(|agreement| Plan {
                 survivors,
-                has_agreement,
+                agreement,
             })
         };
-        (least..=self.first_lost).flat_map(both).collect()
+        (least..=self.first_lost).flat_map(all).collect()
     }
 
     fn is_planned(&self, state: &State, plan: Plan) -> bool {
@@ -124,9 +146,13 @@ impl Disaster {
         let Some(reports) = reports else {
             return false;
         };
-        let is_shown = reports.contains(&true);
-        let cheater_can_show = self.has_cheater && state.notarized.is_some();
-        plan.has_agreement == is_shown || (plan.has_agreement && cheater_can_show)
+        let shown = reports.into_iter().max().unwrap_or(Agreement::None);
+        let cheater_can_show = match plan.agreement {
+            _ if !self.has_cheater => false,
+            Agreement::Final => self.has_quorum(state, |it| it.has_finalized),
+            _ => state.notarized.is_some(),
+        };
+        plan.agreement == shown || (plan.agreement > shown && cheater_can_show)
     }
 
     /// Whether the plan's administrators were right to count on it.
@@ -149,9 +175,9 @@ impl Disaster {
 
     /// The same after each resumption that has computed it.
     fn new_results(&self, state: &State) -> Vec<(Plan, bool)> {
-        let result = |plan: Plan| match plan.has_agreement {
-            true => Some((plan, state.notarized?)),
-            false => Some((plan, *state.agreed_anew.get(&plan)?)),
+        let result = |plan: Plan| match plan.agreement {
+            Agreement::None => Some((plan, *state.agreed_anew.get(&plan)?)),
+            _ => Some((plan, state.notarized?)),
         };
         self.running(state).into_iter().filter_map(result).collect()
     }
@@ -165,17 +191,32 @@ impl Disaster {
         self.has_quorum(state, |it| it.has_withdrawal)
     }
 
+    fn keeps_pads(&self, plan: Plan) -> bool {
+        match self.has(Safeguard::RenamesWhatIsNotFinal) {
+            true => plan.agreement == Agreement::Final,
+            false => plan.agreement != Agreement::None,
+        }
+    }
+
     /// Each mask that has been used, with the inputs and the circuits under it. Each branch may have moved
     /// to circuits of its own.
-    fn uses(&self, state: &State) -> Vec<(Mask, (bool, Option<Plan>))> {
+    fn uses(&self, state: &State) -> Vec<(Mask, (Inputs, Option<Plan>))> {
         let mut uses = Vec::new();
-        if let Some(inputs) = self.old_result(state) {
+        if let Some(has_withdrawal) = self.old_result(state) {
+            let inputs = Inputs {
+                has_withdrawal,
+                is_passed_over: false,
+            };
             uses.push((Mask::Pad(None), (inputs, None)));
             uses.push((Mask::Gate(None), (inputs, None)));
         }
-        for (plan, inputs) in self.new_results(state) {
+        for (plan, has_withdrawal) in self.new_results(state) {
+            let inputs = Inputs {
+                has_withdrawal,
+                is_passed_over: plan.agreement == Agreement::PassedOver,
+            };
             let named_by = |safeguard| Some(plan).filter(|_| self.has(safeguard));
-            let branch = named_by(Safeguard::NamesPadsByBranch).filter(|it| !it.has_agreement);
+            let branch = named_by(Safeguard::NamesPadsByBranch).filter(|it| !self.keeps_pads(*it));
             uses.push((Mask::Pad(branch), (inputs, None)));
             let resumption = named_by(Safeguard::NamesGatesByResumption);
             uses.push((Mask::Gate(resumption), (inputs, Some(plan))));
@@ -234,7 +275,7 @@ impl Model for Disaster {
             steps.push(Step::Recover(me));
         }
         for plan in self.running(state) {
-            if !plan.has_agreement && !state.agreed_anew.contains_key(&plan) {
+            if plan.agreement == Agreement::None && !state.agreed_anew.contains_key(&plan) {
                 steps.extend((0..OPERATORS).map(|it| Step::AgreeAnew(plan, it)));
             }
         }
@@ -261,7 +302,11 @@ impl Model for Disaster {
             Step::Report(it) => {
                 let me = &mut next.operators[it];
                 let shows_notarized = self.has(Safeguard::ExtendsWhatIsNotarized);
-                let shows = me.has_delivered || (me.has_finalized && shows_notarized);
+                let shows = match (me.has_delivered, me.has_finalized && shows_notarized) {
+                    (true, _) => Agreement::Final,
+                    (false, true) => Agreement::Notarized,
+                    (false, false) => Agreement::None,
+                };
                 me.report.get_or_insert(shows);
                 me.is_fenced |= self.has(Safeguard::FencesBeforeReporting);
             }
@@ -293,7 +338,13 @@ impl Model for Disaster {
             }),
             Property::<Self>::always(ONE_RESULT, |model, state| {
                 let mut owed = model.owed_results(state);
-                model.old_result(state).is_none() || owed.all(|(plan, _)| plan.has_agreement)
+                model.old_result(state).is_none()
+                    || owed.all(|(plan, _)| plan.agreement >= Agreement::Notarized)
+            }),
+            Property::<Self>::always(ONE_HEAD, |model, state| {
+                let is_certified = model.has_quorum(state, |it| it.has_delivered);
+                let mut owed = model.owed_results(state);
+                !is_certified || owed.all(|(plan, _)| model.keeps_pads(plan))
             }),
             Property::<Self>::always(SAVED_COUNTS, |model, state| {
                 let mut owed = model.owed_results(state);
@@ -302,7 +353,8 @@ impl Model for Disaster {
             Property::<Self>::always(ONE_BRANCH, |model, state| model.running(state).len() <= 1),
             Property::<Self>::sometimes("an agreed window is finished", |model, state| {
                 let mut results = model.new_results(state).into_iter();
-                model.old_result(state).is_none() && results.any(|(plan, _)| plan.has_agreement)
+                model.old_result(state).is_none()
+                    && results.any(|(plan, _)| plan.agreement != Agreement::None)
             }),
             Property::<Self>::sometimes("an open window is agreed anew", |_, state| {
                 state.agreed_anew.values().any(|counts| *counts)
@@ -313,6 +365,7 @@ impl Model for Disaster {
 
 const MASKS: &str = "no mask covers two values, however many faults there are";
 const ONE_RESULT: &str = "a window has one agreed set";
+const ONE_HEAD: &str = "a window that may have a certified head keeps its pads";
 const SAVED_COUNTS: &str = "a saved sheet counts";
 const ONE_BRANCH: &str = "only one plan runs";
 
@@ -337,6 +390,7 @@ fn each_safeguard_is_needed() {
         (Safeguard::JoinsOnce, 3, true, ONE_BRANCH),
         (Safeguard::AwaitsEverySurvivor, 3, true, SAVED_COUNTS),
         (Safeguard::NamesPadsByBranch, 2, true, MASKS),
+        (Safeguard::RenamesWhatIsNotFinal, 2, true, MASKS),
         (Safeguard::NamesGatesByResumption, 2, false, MASKS),
     ] {
         let model = Disaster {

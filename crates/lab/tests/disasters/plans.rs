@@ -2,7 +2,7 @@
 
 use super::{crash, near_a_close, scenario};
 use bulkhead_lab::simulate::{Cluster, Member, stage};
-use bulkhead_primitives::{OperatorId, Signed};
+use bulkhead_primitives::{OperatorId, Signed, Window};
 use bulkhead_protocol::snapshot::Image;
 use bulkhead_resume::{Plan, Report};
 
@@ -94,5 +94,33 @@ fn a_survivor_signs_no_plan_without_its_report_and_nobody_joins_two() {
             let refusal = site().finish(&rival, &for_rival).await.unwrap_err();
             assert!(refusal.to_string().contains("another plan"), "{refusal}");
         }
+    });
+}
+
+/// With a fifth fault, the lost machines may have left that block behind and cleared the window on other sheets.
+#[test]
+fn a_window_that_only_a_notarized_block_has_agreed_gets_new_pads() {
+    with_reports(async |cluster, reports| {
+        let without_finality = |signed: &Signed<Report>| {
+            let (signer, mut report) = (signed.signer, signed.statement.clone());
+            let roster = report.log.genesis.statement.roster().unwrap();
+            for lot in std::mem::take(&mut report.log.log) {
+                report.log.pending.extend(lot.blocks);
+                report.log.certificates.push(lot.certificate);
+            }
+            Signed::new(report, &roster, signer, &cluster.files_of(signer).0)
+        };
+        let only_notarized = Vec::from_iter(reports.iter().map(without_finality));
+        let [whole, doubtful] = [reports, &only_notarized].map(|it| plan_of(cluster, it).unwrap());
+        let [whole, doubtful] = [whole.ledger(), doubtful.ledger()];
+        // The snapshot is of the first two rounds.
+        let [in_snapshot, since] = [1, 2].map(|round| Window {
+            round,
+            ..Window::first(0)
+        });
+        assert!(since < doubtful.deployments()[0].first_open());
+        assert_eq!(whole.branch_of(since), None);
+        assert_eq!(doubtful.branch_of(in_snapshot), None);
+        assert_eq!(doubtful.branch_of(since), doubtful.branch());
     });
 }

@@ -31,11 +31,13 @@ struct Branch {
     id: Digest,
     /// Of each deployment that there was.
     first_open: Vec<Window>,
+    /// See [`Resumption::first_windows`].
+    first_windows: Vec<Window>,
 }
 
 impl Branch {
     fn has(&self, window: Window) -> bool {
-        let first = self.first_open.get(window.deployment as usize);
+        let first = self.first_windows.get(window.deployment as usize);
         first.is_none_or(|first| *first <= window)
     }
 }
@@ -59,7 +61,7 @@ impl Ledger {
         Some(self.state.resumptions.branches.last()?.id)
     }
 
-    /// The branch in which a window was agreed, or will be. It names the window's pads and random values. An
+    /// The branch in which a window's agreement became final, or will. It names the window's pads and random values. An
     /// earlier window keeps its own, and so gets the same results and the same head wherever it is computed.
     pub fn branch_of(&self, window: Window) -> Option<Digest> {
         let mut branches = self.state.resumptions.branches.iter();
@@ -137,6 +139,7 @@ impl Ledger {
         resumptions.branches.push(Branch {
             id: resumption.id(),
             first_open: state.deployments.iter().map(|it| it.first_open()).collect(),
+            first_windows: resumption.first_windows.clone(),
         });
         for deployment in &mut state.deployments {
             if resumption.stopped.contains(&deployment.id) {
