@@ -111,6 +111,10 @@ impl PublicRecord {
     }
 
     /// Reads the shards that the log calls for. Only the genesis and the log are checked.
+    pub fn read_folder(folder: &Path) -> Result<Self> {
+        Ok(Self::read(folder)?.0)
+    }
+
     pub(crate) fn read(folder: &Path) -> Result<(Self, Replay)> {
         let mut record = Self::read_log(folder)?;
         let replay = record.replay()?;

@@ -2,7 +2,7 @@
 
 use super::{ALL, Exchange, agent_offers, forget_witnesses, once};
 use crate::{Expect, agent::Agent, example};
-use bulkhead_client::proof::{Claim, Proof};
+use bulkhead_audit::PublicRecord;
 use serde_json::json;
 use std::fs;
 
@@ -154,28 +154,33 @@ fn a_round_that_runs_twice_after_a_fifth_fault_has_other_masks_each_time() {
             exchange.copy(&format!("{folder}{from}"), &format!("{folder}{to}"));
         }
     };
-    let clear = |exchange: &Exchange| {
+    let clear = |exchange: &Exchange, folder: &str| {
         exchange.close(0);
         exchange.assert_bought(0, 50, 950);
-        let proof = exchange.ok("bidder buyer-0 --round 0 prove award 0");
-        let Claim::Award { result, .. } = Proof::from_file(&proof).unwrap().0.claim else {
-            panic!("{proof}");
-        };
-        result.proved.cleared
+        let audit =
+            "audit --live operator-0/identity.key --cluster cluster.toml --deployment budget";
+        exchange.ok(&format!("{audit} --out {folder}"));
+        let mut record = PublicRecord::read_folder(&exchange.path(folder)).unwrap();
+        let shard = record.shards.remove(0);
+        // The hashes of these are salted, and so differ whatever the pads are.
+        (shard.results[0].private().to_vec(), shard.carry)
     };
     copy(&exchange, "", "-early");
     exchange.start(ALL);
-    let first = clear(&exchange);
+    let (first_outputs, first_carry) = clear(&exchange, "first");
     exchange.nodes.clear();
     copy(&exchange, "-early", "");
     forget_witnesses(&exchange.path("operator-").to_string_lossy());
 
     assert!(exchange.refound(3, once).contains("no plan can be right"));
-    let second = clear(&exchange);
+    let (second_outputs, second_carry) = clear(&exchange, "second");
     // The values are the same, so equal ciphertexts would show equal pads.
-    assert_ne!(
-        first.results, second.results,
-        "an output's pad is used again"
-    );
-    assert_ne!(first.carry, second.carry, "a carry's pad is used again");
+    assert!(!first_outputs.is_empty());
+    for output in &first_outputs {
+        assert!(
+            !second_outputs.contains(output),
+            "an output's pad is used again"
+        );
+    }
+    assert_ne!(first_carry, second_carry, "a carry's pad is used again");
 }
