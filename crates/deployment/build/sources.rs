@@ -21,7 +21,10 @@ const MODULES: &[&str] = &[
     "language/src/scalar",
     "mpc-core/src/lib",
     "mpc-net/src/lib",
+    "protocol/src/bars",
     "protocol/src/input_schema",
+    "protocol/src/later_key",
+    "protocol/src/ledger/history",
     "protocol/src/load/carried",
     "protocol/src/load/round",
     "protocol/src/resting",
@@ -94,19 +97,22 @@ const ITEMS: &[(&str, &[&str])] = &[
         &["overdrawn", "quota", "strict_quota"],
     ),
     ("protocol/src/ledger/resharding", &["routing", "sharding"]),
+    (
+        "protocol/src/ledger/networks",
+        &["bars", "invited_to", "private_runs", "start_of"],
+    ),
+    (
+        "protocol/src/ledger/resumptions",
+        &["branch", "branch_of", "has"],
+    ),
+    ("protocol/src/ledger/suspensions", &["suspended_in"]),
+    ("protocol/src/network", &["has"]),
+    ("protocol/src/rules", &["begins_at", "index_of", "of"]),
+    ("protocol/src/suspension", &["covers"]),
     ("protocol/src/limits", &["QUOTAS_MAX"]),
     ("worker/src/shard/local", &["listing", "shard", "sharding"]),
     ("protocol/src/view", &["seeds_of"]),
 ];
-
-/// The hash of those items in the last release that left them out (8ac24a05). They count for nothing
-/// while they are just the same, so that its clusters can be upgraded. Never change this.
-const ITEMS_AS_FIRST_RELEASED: &str =
-    "83c3d78c065f59420e6d385caf96a8e529631b3f4d804bf554a10103fa54bd63";
-
-/// Likewise, the hash of the Rust and the libraries that 8ac24a05 pinned. Never change this.
-const TOOLS_AS_FIRST_RELEASED: &str =
-    "f999b988fae8b26adb889465299b338c065f2c89419d10b75064ce26984a290e";
 
 pub struct Sources<'a> {
     pub crates: &'a Path,
@@ -122,14 +128,8 @@ impl Sources<'_> {
         for module in MODULES {
             self.hash_module(&mut hasher, module)?;
         }
-        let items = self.hash_of_items()?;
-        if items != ITEMS_AS_FIRST_RELEASED {
-            hasher.update(items);
-        }
-        let tools = self.hash_of_tools()?;
-        if tools != TOOLS_AS_FIRST_RELEASED {
-            hasher.update(tools);
-        }
+        hasher.update(self.hash_of_items()?);
+        hasher.update(self.hash_of_tools()?);
         Ok(hasher.finalize().into())
     }
 

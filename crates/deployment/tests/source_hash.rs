@@ -116,6 +116,22 @@ fn an_edit_to_how_the_clearing_reads_the_ledger_changes_the_hash() {
             "RESTING_VERSION: u64 = 0",
             "RESTING_VERSION: u64 = 1",
         ),
+        ("src/bars.rs", "&& self.suspended", "|| self.suspended"),
+        ("src/network.rs", "&party).is_ok()", "&party).is_err()"),
+        ("src/suspension.rs", "round < until", "round <= until"),
+        (
+            "ledger/networks.rs",
+            "self.start_of(round))",
+            "self.first_open())",
+        ),
+        ("ledger/suspensions.rs", "it.covers(window)", "true"),
+        ("ledger/history.rs", "Bound::Excluded", "Bound::Included"),
+        ("ledger/resumptions.rs", "branches.rfind", "branches.find"),
+        (
+            "src/later_key.rs",
+            "|_| Version::Newest",
+            "|_| Version::Previous",
+        ),
         (
             "shard/local.rs",
             "auctions_of(self.index)",
