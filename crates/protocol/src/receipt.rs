@@ -69,7 +69,11 @@ impl Receipt {
         }
         sheets.sort_unstable();
         sheets.dedup();
-        let tree = merkle::Tree::new(sheets.iter().map(|(_, id)| *id).collect());
+        let mut groups = Vec::from_iter(sheets.chunk_by(|one, other| one.0 == other.0));
+        // A receipt shows its place. In the parties' order, two of them could tell when one between them bids.
+        groups.sort_by_key(|group| group[0].1);
+        let ids = groups.iter().copied().flatten().map(|(_, id)| *id);
+        let tree = merkle::Tree::new(ids.collect());
         let promise = Signed::new(
             Promise {
                 shard,
@@ -82,7 +86,7 @@ impl Receipt {
         );
         let mut receipts = Vec::new();
         let mut next_index = 0;
-        for group in sheets.chunk_by(|one, other| one.0 == other.0) {
+        for group in groups {
             let (recipient, _) = group[0];
             let mut indexed = Vec::with_capacity(group.len());
             for (_, id) in group {
@@ -175,5 +179,30 @@ impl ReceiptTally {
 
     pub fn is_saved(&self, roster: &Roster) -> bool {
         self.count() >= roster.committee().quorum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{ledger, operator_key};
+
+    #[test]
+    fn a_receipts_place_does_not_show_whose_sheets_are_beside_it() {
+        let ledger = ledger(1);
+        let key = operator_key(OperatorId(0));
+        let [first, second, others] = ["a", "b", "c"].map(|it| Digest::of("sheet", &it));
+        let places_beside = |other: u32| {
+            let sheets = vec![(10, first), (20, second), (other, others)];
+            let signer = (ledger.roster(), OperatorId(0), &key);
+            let shard = Window::first(0).shard(0);
+            let mut receipts =
+                BTreeMap::from_iter(Receipt::issue(sheets, shard, Basis::AgreedSet, signer));
+            assert!(receipts.values().all(|it| it.verify(ledger.roster())));
+            receipts.remove(&other);
+            receipts
+        };
+        assert_eq!(places_beside(5), places_beside(15));
+        assert_eq!(places_beside(15), places_beside(25));
     }
 }
