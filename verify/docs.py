@@ -15,7 +15,7 @@ from pathlib import Path
 ROOT = Path(sys.argv[1]).resolve() if sys.argv[1:] else Path(__file__).resolve().parents[1]
 SKIPPED = {"journal", "node_modules", "target"}
 CODE_BLOCK = re.compile(r"^ *```.*?^ *```", re.MULTILINE | re.DOTALL)
-LABEL = r"[A-Z]{1,2}\d"
+LABEL = r"[A-Z]{1,2}\d+"
 CITATION = re.compile(rf"[Rr]ules? ((?:{LABEL}|, | and | to )+) of `(docs/[\w/]+\.md)`")
 
 
