@@ -90,6 +90,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A link between workers stays on TCP"}
+      - alert: BulkheadMotionAwaitsApproval
+        expr: bulkhead_motions_awaiting_approval > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Other operators ask for your approval"}
       - alert: BulkheadCeremonyStuck
         expr: bulkhead_ceremony_running == 1
         for: 5m

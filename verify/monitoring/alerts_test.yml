@@ -248,3 +248,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: "a", job: "bulkhead"}
             exp_annotations: {summary: "The operators run different releases"}
+  - interval: 1m
+    input_series:
+      - {series: 'bulkhead_motions_awaiting_approval{instance="a",job="bulkhead"}', values: 0x20 1 0x38 1x90}
+    alert_rule_test:
+      - {alertname: BulkheadMotionAwaitsApproval, eval_time: 21m}
+      - {alertname: BulkheadMotionAwaitsApproval, eval_time: 60m}
+      - alertname: BulkheadMotionAwaitsApproval
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: "a", job: "bulkhead"}
+            exp_annotations: {summary: "Other operators ask for your approval"}

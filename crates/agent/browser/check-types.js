@@ -6,7 +6,7 @@ import { EXEMPT } from "./exempt.js";
 
 const root = fileURLToPath(new URL("../../..", import.meta.url));
 const settings = {
-  include: ["crates/agent/page", "crates/host/src/browser", "crates/wasm/page"],
+  include: ["crates/agent/page", "crates/cli/page", "crates/host/src/browser", "crates/wasm/page"],
   compilerOptions: {
     checkJs: true,
     strict: true,
@@ -14,8 +14,8 @@ const settings = {
     target: "es2024",
     module: "preserve",
     types: [],
-    // The phone's bundle has both in one folder.
-    rootDirs: ["crates/agent/page", "crates/wasm/page"],
+    // The phone's page and the staff's each have the board's modules beside their own.
+    rootDirs: ["crates/agent/page", "crates/cli/page", "crates/wasm/page"],
   },
 };
 const { fileNames, options, errors } = ts.parseJsonConfigFileContent(settings, ts.sys, root);

@@ -35,7 +35,7 @@ pub use api::{EXACT_INTEGERS, NAMES_FILE, Site};
 #[cfg(not(target_family = "wasm"))]
 pub use api::{
     local::Local,
-    serve::{Agent, HttpPort, Remote, SOCKET_FILE},
+    serve::{Agent, HttpPort, PagePort, PageSource, Remote, SOCKET_FILE},
 };
 
 // A web page calls it directly.

@@ -12,6 +12,7 @@ mod engines;
 mod files;
 mod live;
 mod log;
+mod motions;
 mod reports;
 mod runs;
 mod snapshot;
@@ -20,6 +21,7 @@ mod state;
 pub use checks::{Findings, ThinlyHeld, Unvouched};
 pub use live::{LiveAudit, audit_as_party, fetch_as_party};
 pub use log::fetch_ledger;
+pub use motions::MotionReader;
 
 use anyhow::{Context, Result};
 use bulkhead_client::{Admin, Client};

@@ -10,6 +10,7 @@ use bulkhead_protocol::{
     genesis::SignedGenesis,
     ledger::{Deployment, Entry, Ledger},
     log::{Answer, Question},
+    motion::ApprovedMotion,
     release::{LacksProtocol, PROTOCOLS},
     snapshot::Image,
     timing,
@@ -103,6 +104,15 @@ impl Replay {
     /// A cheater can put anything in the log. What the ledger rejects has no effect, here as
     /// anywhere.
     pub fn apply(&mut self, next: &Final) {
+        self.apply_showing_motions(next, |_, _| {});
+    }
+
+    /// `show` is given each motion that takes effect, and the ledger just after it.
+    pub fn apply_showing_motions(
+        &mut self,
+        next: &Final,
+        mut show: impl FnMut(&ApprovedMotion, &Ledger),
+    ) {
         let ledger = Arc::make_mut(&mut self.ledger);
         for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
             if !PROTOCOLS.has(ledger.protocol()) {
@@ -116,6 +126,7 @@ impl Replay {
                     let voucher = &logged.statement;
                     self.vouchers.insert(voucher.cleared.shard, digest(voucher));
                 }
+                Entry::Motion(motion) => show(&motion, ledger),
                 Entry::LoadsVote(vote) => self.reports.note(vote.statement, ledger),
                 _ => {}
             }
@@ -161,6 +172,14 @@ impl Replay {
         self.vouchers
             .extract_if(earlier, |_, _| true)
             .for_each(drop);
+    }
+
+    /// Forgets the windows that a snapshot would not have.
+    pub fn forget_old_windows(&mut self) {
+        let deployments = self.ledger.deployments().iter();
+        for window in Vec::from_iter(deployments.map(Deployment::first_to_remember)) {
+            self.forget_before(window);
+        }
     }
 
     pub fn into_ledger(self) -> Ledger {

@@ -41,7 +41,12 @@ pub fn read(file: &Path) -> Result<Contents> {
         "{shown} is over {} MiB; split it",
         FILE_BYTES_MAX >> 20
     );
-    let contents = Contents::of(&shown, &bytes)?;
+    parse(&shown, &bytes)
+}
+
+/// `shown` is what to call the file.
+pub fn parse(shown: &str, bytes: &[u8]) -> Result<Contents> {
+    let contents = Contents::of(shown, bytes)?;
     ensure!(
         !contents.found.is_empty(),
         "{shown} has no line {BEGIN}; if it shows one, save it as plain text in UTF-8"

@@ -30,6 +30,7 @@ mod network;
 mod node;
 mod playground;
 mod rule;
+mod staff_page;
 mod supervisor;
 mod tables;
 mod testing;

@@ -205,6 +205,8 @@ pub struct Status {
     /// The ids of motions that this operator approves and the log has not enacted, each with the
     /// operators known to approve.
     pub motions: Vec<(Digest, Vec<OperatorId>)>,
+    /// How many motions other operators say that they approve, and this one does not.
+    pub motions_awaiting_us: u64,
     #[serde(rename = "named")]
     pub blamed: Vec<OperatorId>,
     pub waiting: Vec<Waiting>,

@@ -4,6 +4,7 @@ mod earlier_admission;
 mod limits;
 
 mod listing;
+mod page;
 mod pool;
 mod proposals;
 mod registrar;
@@ -22,6 +23,7 @@ use crate::{
     deployment::{Compilation, Expectation},
     network::{Check, IfUndeclared},
     rule::Selection,
+    staff_page,
     values::seconds,
 };
 use anyhow::{Context, Result, ensure};
@@ -135,6 +137,8 @@ enum Action {
         #[arg(value_parser = proposals::id)]
         id: Digest,
     },
+    /// Show the open motions, their history and your nodes' health in a browser, and approve there
+    Page(staff_page::Options),
     /// Show the capacity and the quotas, or change them from the first round that is not yet open
     Limit {
         /// The name under which the program is deployed
@@ -270,6 +274,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         admin,
         progress: Notify::new(),
     };
+    if let Action::Page(options) = action {
+        return runtime.block_on(session.serve_page(options));
+    }
     let (notice, afterwards) = if matches!(action, Action::Close { .. }) {
         let enough = session.admin.committee().one_honest();
         (
@@ -373,6 +380,7 @@ impl AdminSession {
             Action::Registrar(options) => self.registrar(options).await,
             Action::Pending { id: None } => self.list_proposals().await,
             Action::Pending { id: Some(id) } => self.show_proposal(id).await,
+            Action::Page(_) => unreachable!("the page is served until it is interrupted"),
             Action::Approve { id } => self.approve(id).await,
             Action::Revoke { deployment, party } => self.revoke(&deployment, &party).await,
             Action::List {

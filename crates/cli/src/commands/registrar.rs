@@ -1,9 +1,11 @@
+mod page;
+mod report;
 mod suspensions;
 
 use super::account::party_name;
 use crate::{
-    application::{self, Found},
-    files, print_line, print_line_and_go_on,
+    application::{self, Contents, Found},
+    files, staff_page,
     values::seconds,
 };
 use anyhow::{Context, Result, ensure};
@@ -16,6 +18,7 @@ use bulkhead_protocol::{
     suspension::Measure,
     timing,
 };
+use report::{Printed, Report};
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
@@ -67,12 +70,20 @@ enum Action {
     },
     /// Print the suspensions that are in force
     Suspensions,
+    /// Review and accept applications, and suspend parties, in a browser
+    Page(staff_page::Options),
 }
 
 struct Applicant {
     /// As in [`Found`].
     source: String,
     declaration: Declaration,
+}
+
+struct Applicants {
+    /// Each once.
+    whole: Vec<Applicant>,
+    damaged: usize,
 }
 
 struct Registrar {
@@ -90,7 +101,8 @@ pub fn run(
     }: Arguments,
 ) -> Result<()> {
     let config = crate::home::read(&home)?;
-    let _lock = files::lock(&home)?;
+    let is_page = matches!(action, Action::Page(_));
+    let _lock = (!is_page).then(|| files::lock(&home)).transpose()?;
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let host = runtime.host_without_disk();
     runtime.block_on(async {
@@ -100,52 +112,64 @@ pub fn run(
             deployment: config.deployment,
             timeout,
         };
+        let report = &mut Printed;
+        let read = |files: Vec<PathBuf>| {
+            Applicants::among(files.iter().map(|it| application::read(it)), &mut Printed)
+        };
         match action {
-            Action::Review { files } => registrar.review(&files).await,
-            Action::Accept { files } => registrar.accept(&files).await,
-            Action::Budget => registrar.show_budget().await,
+            Action::Review { files } => registrar.review(&read(files)?, report).await,
+            Action::Accept { files } => registrar.accept(&read(files)?, report).await,
+            Action::Budget => registrar.show_budget(report).await,
             Action::List => registrar.list().await,
             Action::Suspend { party, reason } => {
-                registrar.decide(&party, Measure::Suspend { reason }).await
+                registrar
+                    .decide(&party, Measure::Suspend { reason }, report)
+                    .await
             }
-            Action::Lift { party } => registrar.decide(&party, Measure::Lift).await,
-            Action::Suspensions => registrar.show_suspensions().await,
+            Action::Lift { party } => registrar.decide(&party, Measure::Lift, report).await,
+            Action::Suspensions => registrar.show_suspensions(report).await,
+            Action::Page(options) => registrar.serve_page(options, &home).await,
         }
     })
 }
 
-/// Each application once, and how many are damaged. It prints a line for each of those.
-fn read(files: &[PathBuf]) -> Result<(Vec<Applicant>, usize)> {
-    let mut applicants = Vec::new();
-    let mut seen = BTreeSet::new();
-    let mut damaged = 0;
-    for file in files {
-        let contents = application::read(file)?;
-        for source in contents.passed_over {
-            eprintln!("warning: {source} has no application");
-        }
-        for Found {
-            source,
-            declaration,
-        } in contents.found
-        {
-            let declaration = match declaration {
-                Ok(declaration) => declaration,
-                Err(status) => {
-                    damaged += 1;
-                    print_line_and_go_on(json!({"source": source, "status": status}))?;
-                    continue;
+impl Applicants {
+    /// It reports a line for each that is damaged.
+    fn among(
+        files: impl IntoIterator<Item = Result<Contents>>,
+        report: &mut impl Report,
+    ) -> Result<Self> {
+        let mut whole = Vec::new();
+        let mut seen = BTreeSet::new();
+        let mut damaged = 0;
+        for contents in files {
+            let contents = contents?;
+            for source in contents.passed_over {
+                report.warn(format!("{source} has no application"));
+            }
+            for Found {
+                source,
+                declaration,
+            } in contents.found
+            {
+                let declaration = match declaration {
+                    Ok(declaration) => declaration,
+                    Err(status) => {
+                        damaged += 1;
+                        report.line(json!({"source": source, "status": status}))?;
+                        continue;
+                    }
+                };
+                if seen.insert(declaration.digest()) {
+                    whole.push(Applicant {
+                        source,
+                        declaration,
+                    });
                 }
-            };
-            if seen.insert(declaration.digest()) {
-                applicants.push(Applicant {
-                    source,
-                    declaration,
-                });
             }
         }
+        Ok(Self { whole, damaged })
     }
-    Ok((applicants, damaged))
 }
 
 impl Applicant {
@@ -210,25 +234,23 @@ impl Registrar {
         })
     }
 
-    async fn review(&self, files: &[PathBuf]) -> Result<()> {
-        let (applicants, damaged) = read(files)?;
+    async fn review(&self, applicants: &Applicants, report: &mut impl Report) -> Result<()> {
+        let damaged = applicants.damaged;
+        let applicants = &applicants.whole;
         let mut lines = Vec::from_iter(applicants.iter().map(Applicant::describe));
-        // Operators of the previous release answer no question about a bare key, so those come last.
-        let mut questions = Vec::from_iter(applicants.iter().zip(&mut lines));
-        questions.sort_by_key(|(applicant, _)| applicant.adopted_key().is_some());
-        for (applicant, line) in questions {
+        for (applicant, line) in applicants.iter().zip(&mut lines) {
             let patience = self.timeout.min(timing::STEP_TIMEOUT);
             let Some(named) = self
                 .host
                 .timeout(patience, self.revocations_of(applicant))
                 .await
             else {
-                eprintln!("warning: too few operators answered, so not all revocations are shown");
+                report.warn("too few operators answered, so not all revocations are shown".into());
                 break;
             };
             note_revocations(line, named.unwrap_or_default());
         }
-        lines.into_iter().try_for_each(print_line_and_go_on)?;
+        lines.into_iter().try_for_each(|line| report.line(line))?;
         ensure!(damaged == 0, "{damaged} of the applications cannot be read");
         Ok(())
     }
@@ -249,11 +271,11 @@ impl Registrar {
         Some(named.collect())
     }
 
-    async fn accept(&self, files: &[PathBuf]) -> Result<()> {
-        let (applicants, mut failures) = read(files)?;
+    async fn accept(&self, applicants: &Applicants, report: &mut impl Report) -> Result<()> {
+        let mut failures = applicants.damaged;
         let view = self.view().await?;
         // The ledger takes a batch whole or not at all. So one that is refused is halved, until the cause is alone.
-        let mut batches = Vec::from_iter(applicants.chunks(APPLICATIONS_IN_A_BATCH).rev());
+        let mut batches = Vec::from_iter(applicants.whole.chunks(APPLICATIONS_IN_A_BATCH).rev());
         while let Some(batch) = batches.pop() {
             let declarations = batch.iter().map(|it| it.declaration.clone()).collect();
             let outcome = self
@@ -286,7 +308,7 @@ impl Registrar {
                         line["status"] = format!("refused: {reason}").into();
                     }
                 }
-                print_line_and_go_on(line)?;
+                report.line(line)?;
             }
         }
         ensure!(
@@ -352,11 +374,11 @@ impl Registrar {
         Ok(parties)
     }
 
-    async fn show_budget(&self) -> Result<()> {
+    async fn show_budget(&self, report: &mut impl Report) -> Result<()> {
         let mandate = self.view().await?.mandate;
         let mut budget = mandate.iter().flat_map(|it| &it.budget);
         budget.try_for_each(|it| {
-            print_line(json!({"role": it.name, "left": it.parties, "quota": it.quota}))
+            report.line(json!({"role": it.name, "left": it.parties, "quota": it.quota}))
         })
     }
 
@@ -374,7 +396,9 @@ impl Registrar {
                     .iter()
                     .find(|it| it.role == party.role)
                     .map(|it| &it.name);
-                print_line(json!({"role": role, "number": party.number, "profile": profile}))?;
+                crate::print_line(
+                    json!({"role": role, "number": party.number, "profile": profile}),
+                )?;
             }
             if !page.is_full {
                 return Ok(());

@@ -39,7 +39,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let mut unready = Vec::new();
     for (operator, status) in &statuses {
-        let is_well = |status: &Status| status.is_ready() && !is_stopped(status);
         if !status.as_ref().is_some_and(is_well) {
             unready.push(operator);
         }
@@ -64,6 +63,10 @@ fn ask(operators: &Operators) -> Result<BTreeMap<OperatorId, Option<Status>>> {
     }
 }
 
+pub fn is_well(status: &Status) -> bool {
+    status.is_ready() && !is_stopped(status)
+}
+
 /// This is no part of a control node's `/ready`, for which a script may wait before it starts the
 /// workers.
 fn is_stopped(status: &Status) -> bool {
@@ -79,7 +82,7 @@ fn list(items: impl IntoIterator<Item = impl Display>) -> String {
         .join(", ")
 }
 
-fn describe(status: &Status, now: Time) -> Vec<String> {
+pub fn describe(status: &Status, now: Time) -> Vec<String> {
     let mut lines = vec![phase(status)];
     let mut line = |heading: &str, text: String| lines.push(format!("{heading:<10}{text}"));
     for waiting in &status.waiting {
@@ -176,6 +179,13 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     }
     for (id, approvers) in &status.motions {
         line("motion", format!("{id}, approved by {}", list(approvers)));
+    }
+    if status.motions_awaiting_us > 0 {
+        let count = status.motions_awaiting_us;
+        line(
+            "MOTIONS",
+            format!("other operators await your approval of {count}; `admin pending` shows them"),
+        );
     }
     if status.genesis.is_some() {
         line("folders", folders(status));

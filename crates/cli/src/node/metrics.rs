@@ -337,6 +337,11 @@ pub fn of_control(status: &Status) -> Reading {
         status.motions.len(),
     );
     page.one(
+        "motions_awaiting_approval",
+        "Motions that other operators approve, and this one does not.",
+        status.motions_awaiting_us,
+    );
+    page.one(
         "named_operators",
         "Operators against whom the log holds evidence.",
         status.blamed.len(),

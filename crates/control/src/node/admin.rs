@@ -144,6 +144,7 @@ impl ControlNode {
                 .map(|deployment| self.describe(deployment))
                 .collect(),
             motions: self.motions.status(),
+            motions_awaiting_us: self.motions.count_awaiting_us(&self.ledger),
             blamed: self.ledger.blamed().iter().copied().collect(),
             worker_memory_bytes: self.room_of_a_worker().memory_bytes,
             worker_disk_bytes: self.room_of_a_worker().disk_bytes,

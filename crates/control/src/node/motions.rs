@@ -225,6 +225,12 @@ impl Motions {
         approvers.into_iter().collect()
     }
 
+    /// How many of the [proposals](Self::proposals) our administrator has not handed us.
+    pub fn count_awaiting_us(&self, ledger: &Ledger) -> u64 {
+        let ids = self.proposals(ledger).into_iter().map(|(id, _)| id);
+        ids.filter(|id| !self.pending.contains_key(id)).count() as u64
+    }
+
     /// A peer repeats its approvals with each heartbeat while they stand.
     fn forget_unrepeated(&mut self) {
         self.heartbeats += 1;
@@ -248,6 +254,7 @@ impl Motions {
     /// Gives the reply to an attempt that we refuse, now and whenever it is repeated.
     fn refuse(&mut self, motion: Digest, attempt: u64, reason: String) -> Reply {
         if self.refused.iter().all(|(other, _)| *other != attempt) {
+            tracing::info!(path = "motion-refused", %motion, reason, "this operator refuses a motion");
             self.refused.push_front((attempt, reason.clone()));
             self.refused.truncate(PENDING_MAX);
         }
@@ -427,7 +434,9 @@ impl ControlNode {
             return None;
         }
         let approval = Signed::new(statement, self.ledger.roster(), me, &self.context.key);
-        pending.approvals.insert(me, approval.clone());
+        if pending.approvals.insert(me, approval.clone()).is_none() {
+            tracing::info!(path = "motion-approved", motion = %id, "this operator approves a motion");
+        }
         Some(approval)
     }
 
@@ -535,6 +544,9 @@ impl ControlNode {
             let change = &pending.motion.change;
             if !pending.approvals.contains_key(&me) {
                 // Ours is yet to be given, or has lapsed since the administrator stopped asking.
+                if pending.check.is_none() {
+                    tracing::warn!(path = "approval-lapsed", motion = %id, "this operator's approval of a motion has lapsed, since too few others approved in time");
+                }
                 return pending.check.is_some();
             }
             if allowed.is_err() || pending.approvals.len() < quorum {

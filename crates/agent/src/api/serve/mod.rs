@@ -6,11 +6,14 @@ mod connections;
 mod guard;
 pub mod loopback;
 mod page;
+mod page_port;
 mod port;
 mod socket;
 mod tls;
 mod webhook;
 
+pub use page::PageSource;
+pub use page_port::PagePort;
 pub use port::HttpPort;
 pub use tls::Remote;
 
@@ -25,45 +28,36 @@ use axum::{
     routing::{get, post_service},
 };
 use bulkhead_client::{Client, Config, Focus};
-use bulkhead_host::{Host, PlainListener};
-use channel::{Channel, ChannelKey};
+use bulkhead_host::Host;
 use colleagues::Colleagues;
 use connections::Connections;
-use guard::Guard;
+use page_port::through_channel;
 use socket::{Backlog, Socket, Unix};
 use std::{
     convert::Infallible,
     fs,
     io::{self, Write},
-    net::Ipv4Addr,
-    os::{
-        fd::AsRawFd,
-        unix::{ffi::OsStrExt, fs::PermissionsExt},
-    },
+    os::{fd::AsRawFd, unix::fs::PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 use tls::{TlsPort, Visit};
-use tokio::net::{TcpListener, UnixListener};
+use tokio::net::UnixListener;
 
 /// In the bidder's folder while the agent runs. It is all that programs are told of: unlike a port, no other
 /// user can take it over when the agent has gone.
 pub const SOCKET_FILE: &str = "agent.sock";
 /// In the bidder's folder. It has no address and no secret in it.
 const PAGE_FILE: &str = "page.html";
-/// On the port, which other users of the machine can reach.
-const CONNECTIONS_MAX: usize = 512;
 
 pub struct Agent {
     context: Arc<AgentContext>,
     site: Option<Site>,
-    listener: TcpListener,
+    port: PagePort,
     socket: Option<Socket<Unix>>,
     tls: Option<(TlsPort, Backlog)>,
     backlog: Option<Backlog>,
     connections: Connections,
-    guard: Arc<Guard>,
-    key: ChannelKey,
     notice: Notice,
 }
 
@@ -73,9 +67,7 @@ struct Notice(PathBuf);
 impl Agent {
     /// Listens on the loopback interface; port 0 is any that is free. The caller has `home` to itself.
     pub async fn open(host: Host, config: Config, home: &Path, port: u16) -> Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
-        let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
-        let guard = Guard::new(listener.local_addr()?);
+        let port = PagePort::open(port).await?;
         let notice = Notice(home.into());
         let connections = Connections::default();
         // Some file systems have no sockets. The page works without one.
@@ -92,13 +84,11 @@ impl Agent {
         Ok(Self {
             context,
             site: None,
-            listener,
+            port,
             socket,
             tls: None,
             backlog,
             connections,
-            guard: Arc::new(guard),
-            key: ChannelKey::random(),
             notice,
         })
     }
@@ -111,19 +101,10 @@ impl Agent {
         Ok(self.site.insert(site).clone())
     }
 
-    /// Puts the page into the bidder's folder, and gives its address there. The agent's own address and
-    /// the secrets are in the fragment, which a browser sends to nobody.
+    /// Puts the page into the bidder's folder, and gives its address there.
     pub fn write_page(&self) -> Result<String> {
-        let write = || {
-            let file = self.notice.0.canonicalize()?.join(PAGE_FILE);
-            write_privately(&file, page::as_one_file().as_bytes())?;
-            io::Result::Ok(file)
-        };
-        let file = write().context("cannot put the page into the bidder's folder")?;
-        let path = page::escaped(file.as_os_str().as_bytes());
-        let Guard { address, token } = &*self.guard;
-        let key = self.key.for_the_page();
-        Ok(format!("file://{path}#{address}/{token}/{key}"))
+        let address = self.port.write_page(page::BOARD, &self.notice.0, PAGE_FILE);
+        address.context("cannot put the page into the bidder's folder")
     }
 
     /// Gives the running agent's client, once the operators have welcomed it.
@@ -137,14 +118,11 @@ impl Agent {
 
     /// Ends only if it cannot go on: the disk has failed, or the operators have certified two histories.
     pub async fn run(self, focus: Focus) -> Result<Infallible> {
-        let port = HttpPort(PlainListener::new(self.listener, CONNECTIONS_MAX));
         let (tls, tls_backlog) = self.tls.unzip();
         let backlogs: Vec<_> = self.backlog.into_iter().chain(tls_backlog).collect();
-        let channel = Channel::new(self.key, backlogs.clone());
         let names = NamesFile(Some(self.notice.0.join(NAMES_FILE)));
         let routes = api(self.context.clone(), names).layer(Extension(self.site));
-        let for_port = for_port(routes.clone(), self.guard, channel);
-        let on_port = axum::serve(port, for_port);
+        let on_port = self.port.serve_after(routes.clone(), backlogs.clone());
         let socket = self.socket;
         let for_socket = for_socket(routes.clone());
         let on_socket = async move {
@@ -166,7 +144,7 @@ impl Agent {
         let context = self.context.clone();
         let delivering = async move { webhook::deliver(&context).await };
         let delivery = self.context.host.spawn(delivering);
-        let serving = futures::future::try_join3(on_port.into_future(), on_socket, on_tls);
+        let serving = futures::future::try_join3(on_port, on_socket, on_tls);
         // A bid by hand must not wait for whatever else the agent is working out.
         let serving = self.context.host.spawn(serving);
         tokio::select! {
@@ -176,14 +154,6 @@ impl Agent {
             outcome = serving => Err(outcome.err().context("the server has stopped")?.into()),
         }
     }
-}
-
-/// The API, for whoever passes the guard and has the channel's key.
-fn for_port(api: Router, guard: Arc<Guard>, channel: Channel) -> Router {
-    through_channel(api)
-        .layer(Extension(Arc::new(channel)))
-        .layer(Extension(Caller::Owner))
-        .layer(from_fn_with_state(guard, guard::refuse_strangers))
 }
 
 /// The socket's permissions are its guard, and no web page can reach one.
@@ -201,13 +171,6 @@ fn for_tls(context: Arc<AgentContext>, api: Router, backlogs: Vec<Backlog>) -> R
         .layer(from_fn_with_state(colleagues, colleagues::demand_token))
         .route("/", get(page::for_colleagues))
         .layer(from_fn(colleagues::refuse_other_pages))
-}
-
-/// The API routes by the request that was inside the message.
-fn through_channel(api: Router) -> Router {
-    Router::new()
-        .fallback_service(api)
-        .layer(from_fn(channel::translate))
 }
 
 /// Nothing would show when a second request on a connection was sent: see [`crate::driver::arrivals`].
@@ -251,7 +214,7 @@ fn write_privately(file: &Path, bytes: &[u8]) -> io::Result<()> {
 /// Writes as much as a start does, to a file that has no name.
 fn could_start(home: &Path) -> bool {
     let write = |mut file: fs::File| {
-        file.write_all(page::as_one_file().as_bytes())?;
+        file.write_all(page::as_one_file(page::BOARD).as_bytes())?;
         file.sync_all()
     };
     tempfile::tempfile_in(home).and_then(write).is_ok()

@@ -11,7 +11,18 @@ use axum::{
 };
 use std::collections::BTreeMap;
 
-const PAGE: &str = include_str!("../../../page/index.html");
+/// A page that starts at `main.js`. It may import `api.js` and `parts.js` too, and use the board's styles.
+#[derive(Clone, Copy)]
+pub struct PageSource {
+    pub html: &'static str,
+    /// Each one's name, and its text.
+    pub modules: &'static [(&'static str, &'static str)],
+}
+
+pub const BOARD: PageSource = PageSource {
+    html: include_str!("../../../page/index.html"),
+    modules: BOARDS_MODULES,
+};
 
 /// A file's name, and its text.
 macro_rules! page_file {
@@ -27,8 +38,12 @@ const RESOURCES: [((&str, &str), &str); 3] = [
     (page_file!("board.css"), "text/css;charset=utf-8"),
 ];
 
-const MODULES: &[(&str, &str)] = &[
+const SHARED_MODULES: &[(&str, &str)] = &[
     page_file!("api.js"),
+    page_file!("parts.js"),
+    page_file!("wording.js"),
+];
+const BOARDS_MODULES: &[(&str, &str)] = &[
     page_file!("awards.js"),
     page_file!("bid-form.js"),
     page_file!("bidding.js"),
@@ -46,7 +61,6 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("news.js"),
     page_file!("outliers.js"),
     page_file!("own-account.js"),
-    page_file!("parts.js"),
     page_file!("posting-form.js"),
     page_file!("posting.js"),
     page_file!("preferences.js"),
@@ -63,17 +77,16 @@ const MODULES: &[(&str, &str)] = &[
     page_file!("unsaved.js"),
     page_file!("unsent.js"),
     page_file!("upload.js"),
-    page_file!("wording.js"),
 ];
 
-/// The owner's page, for the bidder's folder.
-pub fn as_one_file() -> String {
-    assemble("http://127.0.0.1:*").html
+/// A page for this machine.
+pub fn as_one_file(source: PageSource) -> String {
+    assemble(source, "http://127.0.0.1:*").html
 }
 
 /// The answer to `GET /` on the TLS port. It has no secret in it, and needs no token.
 pub async fn for_colleagues() -> impl IntoResponse {
-    let Assembled { html, policy } = assemble("'self'");
+    let Assembled { html, policy } = assemble(BOARD, "'self'");
     // Only a header can forbid frames.
     let policy = format!("{policy}; frame-ancestors 'none'");
     ([(header::CONTENT_SECURITY_POLICY, policy)], Html(html))
@@ -87,14 +100,14 @@ struct Assembled {
 
 /// A page that may talk to `agent` alone. A browser lets a file load no modules from beside it, so they
 /// are all inside.
-fn assemble(agent: &str) -> Assembled {
-    let mut page = PAGE.to_owned();
+fn assemble(source: PageSource, agent: &str) -> Assembled {
+    let mut page = source.html.to_owned();
     for ((name, text), kind) in RESOURCES {
         let address = data_address(kind, text);
         page = page.replace(&format!("\"{name}\""), &format!("\"{address}\""));
     }
     let mut modules = BTreeMap::new();
-    for (name, text) in MODULES {
+    for (name, text) in SHARED_MODULES.iter().chain(source.modules) {
         // Nothing is relative to a `data:` address, so modules are imported by their bare names.
         let text = text.replace("from \"./", "from \"");
         modules.insert(name, data_address("text/javascript;charset=utf-8", &text));

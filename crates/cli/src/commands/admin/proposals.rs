@@ -11,6 +11,7 @@ use bulkhead_protocol::{
     motion::{Change, Motion},
 };
 use futures::{StreamExt, stream};
+use serde::Serialize;
 use std::{cmp::Reverse, time::Duration};
 
 /// An operator that claims a motion and does not show it may be cheating, or have restarted.
@@ -25,9 +26,52 @@ pub fn id(text: &str) -> Result<Digest> {
     Ok(id)
 }
 
+#[derive(Default, Serialize)]
+pub struct OpenMotions {
+    /// Those with the most approvals come first.
+    shown: Vec<OpenMotion>,
+    /// How many more some operator claims.
+    not_shown: usize,
+}
+
+#[derive(Serialize)]
+struct OpenMotion {
+    id: String,
+    summary: String,
+    approvers: Vec<OperatorId>,
+    awaits_us: bool,
+}
+
 impl AdminSession {
     pub(super) async fn list_proposals(&self) -> Result<String> {
+        let OpenMotions { shown, not_shown } = self.open_motions().await?;
+        let mut lines = Vec::new();
+        for motion in shown {
+            let OpenMotion { id, summary, .. } = motion;
+            let awaits = if motion.awaits_us { "you" } else { "others" };
+            let names = Vec::from_iter(motion.approvers.iter().map(ToString::to_string)).join(", ");
+            lines.push(format!(
+                "{id}\n  {summary}\n  approved by {names}; awaits {awaits}"
+            ));
+        }
+        match not_shown {
+            0 if lines.is_empty() => lines.push("no motion awaits approval".into()),
+            0 => {}
+            more => lines.push(format!("{more} more are claimed, and not shown")),
+        }
+        Ok(lines.join("\n"))
+    }
+
+    pub(super) fn has_approved(&self, approvers: &[OperatorId]) -> bool {
+        let ours = self.admin.operators();
+        ours.iter().all(|it| approvers.contains(it))
+    }
+
+    pub(super) async fn open_motions(&self) -> Result<OpenMotions> {
         let mut proposals = self.admin.proposals().await;
+        if proposals.is_empty() {
+            return Ok(OpenMotions::default());
+        }
         proposals.sort_by_key(|(id, approvers)| (Reverse(approvers.len()), *id));
         let claimed = proposals.len();
         let mut counts = [0; 1 << u8::BITS];
@@ -40,28 +84,21 @@ impl AdminSession {
         let ledger = self.ledger().await?;
         let describe = async |(id, approvers): (Digest, Vec<OperatorId>)| {
             let motion = self.fetch(id).await.ok()?;
-            let is_ours = self
-                .admin
-                .operators()
-                .iter()
-                .all(|it| approvers.contains(it));
-            let awaits = if is_ours { "others" } else { "you" };
-            let names = Vec::from_iter(approvers.iter().map(ToString::to_string)).join(", ");
-            let summary = summary(&ledger, &motion.change);
-            Some(format!(
-                "{id}\n  {summary}\n  approved by {names}; awaits {awaits}"
-            ))
+            Some(OpenMotion {
+                id: id.to_string(),
+                summary: harmless(&summary(&ledger, &motion.change)),
+                awaits_us: !self.has_approved(&approvers),
+                approvers,
+            })
         };
         let described = stream::iter(proposals)
             .map(describe)
             .buffered(FETCHED_AT_ONCE);
-        let mut lines = Vec::from_iter(described.collect::<Vec<_>>().await.into_iter().flatten());
-        match claimed - lines.len() {
-            0 if claimed == 0 => lines.push("no motion awaits approval".into()),
-            0 => {}
-            more => lines.push(format!("{more} more are claimed, and not shown")),
-        }
-        Ok(harmless(&lines.join("\n")))
+        let shown = Vec::from_iter(described.collect::<Vec<_>>().await.into_iter().flatten());
+        Ok(OpenMotions {
+            not_shown: claimed - shown.len(),
+            shown,
+        })
     }
 
     pub(super) async fn show_proposal(&self, id: Digest) -> Result<String> {
@@ -148,7 +185,7 @@ impl AdminSession {
 }
 
 /// In one line.
-fn summary(ledger: &Ledger, change: &Change) -> String {
+pub(super) fn summary(ledger: &Ledger, change: &Change) -> String {
     const CHARACTERS_MAX: usize = 400;
     let deployment = change.deployment().and_then(|id| ledger.deployment(id));
     let party_name = |party: Party| {
@@ -222,7 +259,7 @@ fn summary(ledger: &Ledger, change: &Change) -> String {
 }
 
 /// Another operator wrote some of the text, which must not steer our terminal.
-fn harmless(text: &str) -> String {
+pub(super) fn harmless(text: &str) -> String {
     let escape = |it: char| match it {
         '\n' | '\t' | '"' | '\'' | '\\' => it.to_string(),
         _ => it.escape_debug().to_string(),

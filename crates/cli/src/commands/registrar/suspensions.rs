@@ -1,7 +1,6 @@
 //! `registrar suspend`, `lift` and `suspensions`.
 
-use super::Registrar;
-use crate::print_line;
+use super::{Registrar, report::Report};
 use anyhow::{Context, Result, anyhow};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
@@ -27,7 +26,12 @@ fn party_named(view: &RegistrarView, name: &str) -> Option<Party> {
 }
 
 impl Registrar {
-    pub(super) async fn decide(&self, name: &str, measure: Measure) -> Result<()> {
+    pub(super) async fn decide(
+        &self,
+        name: &str,
+        measure: Measure,
+        report: &mut impl Report,
+    ) -> Result<()> {
         measure.check().map_err(|flaw| anyhow!(flaw))?;
         let view = self.view().await?;
         let party = party_named(&view, name).with_context(|| {
@@ -39,24 +43,25 @@ impl Registrar {
         let doubt = "it may still take effect, so look at `suspensions`";
         let in_force = self.patiently(deciding).await.context(doubt)??.in_force;
         match in_force.into_iter().find(|(of, _)| *of == party) {
-            Some(suspension) => self.show(&view, vec![suspension]).await,
-            None => print_line(json!({"party": name, "status": "lifted"})),
+            Some(suspension) => self.show(&view, vec![suspension], report).await,
+            None => report.line(json!({"party": name, "status": "lifted"})),
         }
     }
 
-    pub(super) async fn show_suspensions(&self) -> Result<()> {
+    pub(super) async fn show_suspensions(&self, report: &mut impl Report) -> Result<()> {
         let view = self.view().await?;
         let suspensions = self
             .patiently(self.registry.suspensions(view.deployment))
             .await?;
         let suspensions = suspensions.context("this key is not the deployment's registrar")?;
-        self.show(&view, suspensions.in_force).await
+        self.show(&view, suspensions.in_force, report).await
     }
 
     async fn show(
         &self,
         view: &RegistrarView,
         suspensions: Vec<(Party, Suspension)>,
+        report: &mut impl Report,
     ) -> Result<()> {
         let parties = Lookup::Parties(suspensions.iter().map(|(party, _)| *party).collect());
         let page = self
@@ -66,7 +71,7 @@ impl Registrar {
             let role = roles(view).find(|it| it.role == party.role);
             let role = role.map_or("party", |it| &it.name);
             let profile = page.profiles.iter().find(|(of, _)| *of == party);
-            print_line(json!({
+            report.line(json!({
                 "party": format!("{role}-{}", party.number),
                 "company": profile.map(|(_, it)| &it.company),
                 "status": if suspension.until_round.is_some() { "lifted" } else { "suspended" },
