@@ -11,7 +11,7 @@ The protocol's pages had 27,200 words, and the threat model with `SECURITY.md` 6
 - The table of some 80 messages and their costs is gone. It was counted by hand, and nothing checked it. The four principles and each sender's allowance remain. It is `docs/protocol/messages.md` at aa7379d8.
 - The threat model's bounds on cheating at the close, on retired keys and on floods went to `docs/protocol/cheaters.md`. Users get one line on each.
 - The arguments were hardly cut, since each step is needed.
-- The protocol's own terms are one table of 17. Any other is defined in the one section that uses it.
+- The protocol's own terms are one table of 18. Any other is defined in the one section that uses it.
 - `verify/docs.py` saw only labels of one digit, and so missed rules such as G10 and Q12.
 
 The price is that an auditor who wants a constant must now open the module.
