@@ -1,5 +1,5 @@
 #!/bin/bash
-# Plays some rounds on seven operators' machines, with the bidders on an eighth. See docs/deployment.md.
+# Plays some rounds on seven operators' machines, with the bidders on an eighth. See README.md.
 # It connects to no machine: run each step where it says. Each needs this folder tree, with target/site in it.
 #
 #   machines.sh prepare HOST0 ... HOST6       once, before the tree is copied: keys, files and programs

@@ -1,6 +1,6 @@
 //! How a command reaches a running cluster.
 
-use crate::{files, values::seconds};
+use crate::{files, operator_files, values::seconds};
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
 use bulkhead_host::{Host, Runtime, Threads};
@@ -22,7 +22,7 @@ pub const ADMIN_KEY: &str = "admin.key";
 #[derive(Debug, Clone, clap::Args)]
 pub struct AdminKeys {
     /// An administrator's key: FILE for every operator, or N=FILE for operator N alone. May be
-    /// repeated [default: admin.key beside the cluster's file]
+    /// repeated [default: admin.key beside the cluster's file, for the operator whose folder that is]
     #[arg(
         long = "admin-key",
         value_name = "[N=]FILE",
@@ -43,7 +43,8 @@ impl AdminKeys {
             files.push(parse_admin_key(text));
         }
         if files.is_empty() {
-            files.push((None, cluster_file.with_file_name(ADMIN_KEY)));
+            let only = operator_files::owner(cluster_file, cluster)?;
+            files.push((only, cluster_file.with_file_name(ADMIN_KEY)));
         }
         let mut keys = BTreeMap::new();
         for (only, file) in files {
@@ -101,7 +102,7 @@ impl Access {
         let file = &self.cluster;
         ensure!(
             file.exists(),
-            "there is no {}; name the cluster's file with --cluster",
+            "there is no {}; name the cluster's file with --cluster. An operator gets it from `bulkhead operator join`",
             file.display()
         );
         files::read_toml(file)

@@ -25,10 +25,12 @@ mod disk_room;
 pub mod files;
 mod help;
 pub mod home;
+mod hosts;
 mod links;
 mod memory_room;
 pub mod network;
 mod node;
+mod operator_files;
 mod playground;
 mod rule;
 mod staff_page;
@@ -45,8 +47,6 @@ use tracing_subscriber::EnvFilter;
 /// Frames are allocated on one thread and freed on another, which the system's allocator does
 /// slowly.
 pub use mimalloc::MiMalloc as Allocator;
-
-const RETIRED: u8 = 3;
 
 /// Operators compare the hashes of their circuits. Those take a while to work out, and clap wants
 /// this text before every command.
@@ -147,7 +147,7 @@ pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     };
     eprintln!("{heading}{reason}");
     if node::is_retired(&error) {
-        ExitCode::from(RETIRED)
+        ExitCode::from(node::RETIRED)
     } else {
         ExitCode::FAILURE
     }

@@ -1,32 +1,31 @@
-use crate::{access::ADMIN_KEY, files};
+use crate::{
+    access::ADMIN_KEY,
+    files,
+    hosts::{Hosts, Placing, host_of, listen},
+};
 use anyhow::{Context, Result, ensure};
 use bulkhead_devnet::local::{self, Layout, Site};
 use bulkhead_primitives::{Committee, OperatorId, PublicKey};
 use bulkhead_protocol::operator::Policy;
-use std::{collections::BTreeMap, path::PathBuf};
+use std::path::PathBuf;
 
-/// Write the files of all operators at once, and print what to run on each host
+/// Write the files of a trial cluster on several hosts, and print what to run on each
 ///
 /// Each line has a host and a command. The `folder` commands come first, and are run once. The rest
-/// start the nodes.
+/// start the nodes. Each host needs cluster.toml and its own operator's folder.
 ///
-/// Each host needs cluster.toml and its own operator's folder. Operators that do not trust each
-/// other make their own keys with `bulkhead keygen`, and give only the public halves to --key and
-/// --admin. Without those, every key is made here, which is fit for trials only.
+/// Without --key and --admin, every key is made here. Operators that do not trust each other use
+/// `bulkhead operator` instead.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// Where to write them
     dir: PathBuf,
     /// One operator's hosts. The first has its control node, and its workers go to each in turn.
     /// Give it 7 times, or 4
-    #[arg(long = "operator", value_name = "HOST[,HOST...]", required = true)]
-    operators: Vec<String>,
-    /// Worker processes on each of an operator's hosts
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
-    workers_per_host: u16,
-    /// The first port to use on each host
-    #[arg(long, default_value_t = 7000)]
-    port: u16,
+    #[arg(long = "operator", value_name = "HOST[,HOST...]", required = true, value_parser = Hosts::parse)]
+    operators: Vec<Hosts>,
+    #[command(flatten)]
+    placing: Placing,
     /// Each operator's public key, in order
     #[arg(long = "key", value_name = "KEY")]
     keys: Vec<PublicKey>,
@@ -57,8 +56,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments {
         dir,
         operators,
-        workers_per_host,
-        port,
+        mut placing,
         keys,
         roots,
         admins,
@@ -91,30 +89,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
         layout.cluster_file().display()
     );
 
-    let mut last_offsets = BTreeMap::<&str, u16>::new();
     let mut folders = Vec::new();
     let mut nodes = Vec::new();
     let mut sites = Vec::new();
     for (operator, hosts) in (0..).map(OperatorId).zip(&operators) {
-        let hosts = hosts.split(',').collect::<Vec<_>>();
+        let (control, workers) = placing.place(hosts)?;
         let config = layout.operator_file(operator);
-        // Gives a process the next free port of its host.
-        let mut place = |host, role: &str, index: &str| {
-            let offset = last_offsets.get(host).map_or(0, |last| last + 1);
-            last_offsets.insert(host, offset);
+        let mut note = |address: &str, role: &str, index: &str| {
+            let host = host_of(address);
             let options = format!("{index} --config {}", config.display());
             folders.push(format!("{host}\tbulkhead folder{options}"));
             nodes.push(format!("{host}\tbulkhead {role}{options}"));
-            let port = port
-                .checked_add(offset)
-                .context("a host has run out of ports")?;
-            anyhow::Ok(format!("{host}:{port}"))
         };
-        let control = place(hosts[0], "control", "")?;
-        let mut workers = Vec::new();
-        for index in 0..hosts.len() * usize::from(workers_per_host) {
-            let host = hosts[index % hosts.len()];
-            workers.push(place(host, "worker", &format!(" --index {index}"))?);
+        note(&control, "control", "");
+        for (index, address) in workers.iter().enumerate() {
+            note(address, "worker", &format!(" --index {index}"));
         }
         let key = match keys.get(operator.index()) {
             Some(key) => key.clone(),
@@ -134,20 +123,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             workers,
         });
     }
-    // A host's own name often resolves, on that host, to an address that others cannot reach.
-    let listen = |address: &str| {
-        let (host, port) = address.rsplit_once(':')?;
-        let is_address = host.starts_with('[')
-            || host == "localhost"
-            || host.parse::<std::net::IpAddr>().is_ok();
-        if is_address {
-            None
-        } else {
-            Some(format!("0.0.0.0:{port}"))
-        }
-    };
-    let mut hosts = operators.iter().flat_map(|hosts| hosts.split(','));
-    let is_trial = keys.is_empty() || hosts.all(is_loopback);
+    let is_trial = keys.is_empty() || operators.iter().all(Hosts::are_loopback);
     let policy = Policy {
         cold,
         memory_mib: memory >> 20,
@@ -162,9 +138,4 @@ pub fn run(arguments: Arguments) -> Result<()> {
         );
     }
     crate::print_line([folders, nodes].concat().join("\n"))
-}
-
-fn is_loopback(host: &str) -> bool {
-    let address = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
-    host == "localhost" || address.is_ok_and(|address| address.is_loopback())
 }

@@ -1,5 +1,5 @@
 use crate::{disk_room, files, memory_room};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bulkhead_folder::{Error, Record};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::Digest;
@@ -7,11 +7,11 @@ use bulkhead_protocol::{
     folder::{Generation, worker_seat},
     operator::Operator,
 };
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Make a node's data folder, and say which one it replaces
 ///
-/// No node starts without one. Mount the disk first. A worker's must have `disk_mib` free.
+/// No node starts without one. `bulkhead operator start` makes the first ones. Mount the disk first. A worker's must have `disk_mib` free.
 ///
 /// The log counts the folders of each node, and `status` shows the numbers. Once a node has started
 /// on a new folder, the one that it replaces is retired: a node that runs on that stops with exit
@@ -38,25 +38,41 @@ pub fn run(
     }: Arguments,
 ) -> Result<()> {
     let operator = files::read_toml::<Operator>(&config)?.read_from(&config);
-    let process = match index {
-        None => &operator.control,
-        Some(index) => operator
-            .workers
-            .get(index)
-            .with_context(|| format!("{} has no worker {index}", config.display()))?,
-    };
+    if let Some(index) = index {
+        let shown = config.display();
+        ensure!(
+            index < operator.workers.len(),
+            "{shown} has no worker {index}"
+        );
+    }
+    crate::print_line(make(&operator, index, replaces)?)
+}
+
+/// What an existing folder knows of itself. `None` if it has never been made a node's.
+pub(super) fn record_in(folder: &Path) -> Result<Option<Record>> {
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+    Ok(runtime.block_on(bulkhead_folder::read(&runtime.host(folder)))?)
+}
+
+/// Makes the folder of this worker, or else of the control node. Gives what was done, in words.
+pub(super) fn make(
+    operator: &Operator,
+    index: Option<usize>,
+    replaces: Option<Generation>,
+) -> Result<String> {
+    let process = index.map_or(&operator.control, |index| &operator.workers[index]);
     files::create_private_folder(&process.folder)?;
     let _lock = files::lock(&process.folder)?;
     bulkhead_migrate::nodes::check_is_not_halfway(&process.folder)?;
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let host = runtime.host(&process.folder);
-    if index.is_some() && matches!(runtime.block_on(bulkhead_folder::read(&host)), Ok(None)) {
-        disk_room::check_for_a_new_folder(&operator, &process.folder)?;
-        memory_room::check(&operator)?;
+    if index.is_some() && matches!(record_in(&process.folder), Ok(None)) {
+        disk_room::check_for_a_new_folder(operator, &process.folder)?;
+        memory_room::check(operator)?;
     }
     let seat = index.map(|_| worker_seat(&process.address));
     let outcome = runtime.block_on(admit(&host, replaces, seat))?;
-    crate::print_line(format!("{} {outcome}", process.folder.display()))
+    Ok(format!("{} {outcome}", process.folder.display()))
 }
 
 async fn admit(host: &Host, replaces: Option<Generation>, seat: Option<Digest>) -> Result<String> {

@@ -23,6 +23,7 @@ mod generate;
 pub mod keygen;
 mod lsp;
 mod new;
+mod operator;
 pub mod player;
 mod refound;
 mod registrar;
@@ -70,10 +71,11 @@ macro_rules! subcommands {
 }
 
 subcommands! {
-    "Trying it on one machine", "docs/install.md" {
+    "Trying it", "docs/install.md" {
         Demo => demo,
         Up => up,
         Run => run,
+        Configure => configure,
         Player => player,
         Completions => completions,
     }
@@ -95,15 +97,15 @@ subcommands! {
         Shipper => shipper,
     }
     "Operating your own machines", "docs/runbook.md" {
-        Configure => configure,
-        Keygen => keygen,
-        Folder => folder,
-        Control => control,
-        Worker => worker,
+        Operator => operator,
         Status => status,
         Drain => drain,
         Vouch => vouch,
         Roster => roster,
+        Keygen => keygen,
+        Control => control,
+        Worker => worker,
+        Folder => folder,
     }
     "Administering the market, with the other operators", "docs/runbook.md" {
         Admin => admin,

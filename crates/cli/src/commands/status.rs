@@ -12,6 +12,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+const IF_STALLED: &str = "The bids stay saved, and five operators that can compute them are enough. \
+    If no cure is named above, go back to the release that worked, or move to a mended one";
+const IF_A_LINK_IS_POOR: &str = "Look for lost packets, a full line or small socket buffers at both ends. \
+    Or lengthen the period with `admin schedule`";
+const IF_NAMED: &str = "Results are still right. `bulkhead evidence --fetch FILE` saves the proof";
+
 /// Show how your nodes, the other operators and the rounds are doing
 ///
 /// It asks every operator for which it has the administrator's key, and fails unless all of them
@@ -169,13 +175,18 @@ pub fn describe(status: &Status, now: Time) -> Vec<String> {
             for stall in &process.computing.stalls {
                 line("STALLED", describe_stall(status, &process.address, stall));
             }
+            if !process.computing.stalls.is_empty() {
+                line("", IF_STALLED.into());
+            }
         }
     }
-    for warning in links::outlooks(status)
-        .iter()
-        .filter_map(links::Outlook::warning)
-    {
-        line("POOR LINK", warning);
+    let outlooks = links::outlooks(status);
+    let poor_links = Vec::from_iter(outlooks.iter().filter_map(links::Outlook::warning));
+    for warning in &poor_links {
+        line("POOR LINK", warning.clone());
+    }
+    if !poor_links.is_empty() {
+        line("", IF_A_LINK_IS_POOR.into());
     }
     for (id, approvers) in &status.motions {
         line("motion", format!("{id}, approved by {}", list(approvers)));
@@ -195,6 +206,7 @@ pub fn describe(status: &Status, now: Time) -> Vec<String> {
             "NAMED",
             format!("the log holds evidence against {}", list(&status.blamed)),
         );
+        line("", IF_NAMED.into());
     }
     lines
 }

@@ -20,6 +20,9 @@ use bulkhead_protocol::operator::{Operator, Process};
 use std::{convert::Infallible, path::Path, sync::Arc};
 use tokio::signal::unix::{SignalKind, signal};
 
+/// The exit code of a node that has been replaced, and is not to be started again.
+pub const RETIRED: u8 = 3;
+
 const MONITOR_CONNECTIONS_MAX: usize = 64;
 
 pub fn read_operator(path: &Path) -> Result<(Operator, SecretKey)> {
@@ -57,12 +60,18 @@ pub fn host(runtime: &Runtime, process: &Process) -> Result<Host> {
     })
 }
 
+/// Why a supervisor ends whose nodes have all ended with [`RETIRED`].
+#[derive(Debug, thiserror::Error)]
+#[error("every node here has been replaced, and has said above how to go on")]
+pub struct AllRetired;
+
 /// Whether a node has stopped because another folder holds its seat, or another key its place.
 pub fn is_retired(error: &anyhow::Error) -> bool {
-    matches!(
-        of_folder(error),
-        Some(bulkhead_folder::Error::Retired { .. } | bulkhead_folder::Error::KeyRetired)
-    )
+    error.is::<AllRetired>()
+        || matches!(
+            of_folder(error),
+            Some(bulkhead_folder::Error::Retired { .. } | bulkhead_folder::Error::KeyRetired)
+        )
 }
 
 /// Whether a folder was refused because another release wrote it.

@@ -8,7 +8,7 @@
 //! operator-0/worker-0/
 //! ```
 
-use super::Node;
+use super::{Node, part};
 use anyhow::{Context, Result};
 use bulkhead_primitives::{OperatorId, PublicKey};
 use bulkhead_protocol::{
@@ -19,7 +19,7 @@ use serde::Serialize;
 use std::path::{Path, PathBuf};
 
 const CLUSTER: &str = "cluster.toml";
-const KEY: &str = "identity.key";
+pub const IDENTITY_KEY: &str = "identity.key";
 
 #[derive(Debug, Clone)]
 pub struct Layout(pub PathBuf);
@@ -33,6 +33,36 @@ pub struct Site {
     pub workers: Vec<String>,
 }
 
+impl Site {
+    /// Its own file, with its key and its nodes' folders beside that. `listen` says what a process
+    /// binds, if that is not its address.
+    pub fn configuration(
+        &self,
+        cluster: PathBuf,
+        policy: Policy,
+        listen: impl Fn(&str) -> Option<String>,
+    ) -> Operator {
+        let process = |worker, address: &String| Process {
+            address: address.clone(),
+            listen: listen(address),
+            folder: part(worker).into(),
+            ..Process::default()
+        };
+        Operator {
+            cold_store: None,
+            key: IDENTITY_KEY.into(),
+            cluster,
+            admin: self.admin.clone(),
+            policy,
+            control: process(None, &self.control),
+            workers: (0..)
+                .zip(&self.workers)
+                .map(|(index, address)| process(Some(index), address))
+                .collect(),
+        }
+    }
+}
+
 impl Layout {
     pub fn cluster_file(&self) -> PathBuf {
         self.0.join(CLUSTER)
@@ -43,12 +73,12 @@ impl Layout {
     }
 
     pub fn key_file(&self, operator: OperatorId) -> PathBuf {
-        self.home(operator).join(KEY)
+        self.home(operator).join(IDENTITY_KEY)
     }
 
     /// All that a node keeps on disk.
     pub fn folder(&self, node: Node) -> PathBuf {
-        self.home(node.operator).join(node.part())
+        self.home(node.operator).join(part(node.worker))
     }
 
     pub fn log_file(&self, node: Node) -> PathBuf {
@@ -59,7 +89,7 @@ impl Layout {
         self.0.join(operator.to_string())
     }
 
-    /// Writes all but the keys. `listen` says what a process binds, if that is not its address.
+    /// Writes all but the keys.
     pub fn write(
         &self,
         sites: &[Site],
@@ -67,24 +97,7 @@ impl Layout {
         listen: impl Fn(&str) -> Option<String>,
     ) -> Result<Cluster> {
         for (operator, site) in (0..).map(OperatorId).zip(sites) {
-            let process = |worker, address: &String| Process {
-                address: address.clone(),
-                listen: listen(address),
-                folder: Node { operator, worker }.part().into(),
-                ..Process::default()
-            };
-            let configuration = Operator {
-                cold_store: None,
-                key: KEY.into(),
-                cluster: Path::new("..").join(CLUSTER),
-                admin: site.admin.clone(),
-                policy,
-                control: process(None, &site.control),
-                workers: (0..)
-                    .zip(&site.workers)
-                    .map(|(index, address)| process(Some(index), address))
-                    .collect(),
-            };
+            let configuration = site.configuration(Path::new("..").join(CLUSTER), policy, &listen);
             write_toml(&self.operator_file(operator), &configuration)?;
         }
         let contact = |site: &Site| Contact {

@@ -7,7 +7,8 @@ mod layout;
 mod ports;
 mod process;
 
-pub use layout::{Layout, Site};
+pub use layout::{IDENTITY_KEY, Layout, Site};
+pub use process::{SUPERVISED, supervise};
 
 use crate::report::Usage;
 use anyhow::{Context, Result, ensure};
@@ -42,18 +43,17 @@ pub struct Node {
     pub worker: Option<u16>,
 }
 
-impl Node {
-    fn part(self) -> String {
-        match self.worker {
-            Some(index) => format!("worker-{index}"),
-            None => "control".into(),
-        }
+/// The name of a worker, or of the control node, among its operator's nodes.
+fn part(worker: Option<u16>) -> String {
+    match worker {
+        Some(index) => format!("worker-{index}"),
+        None => "control".into(),
     }
 }
 
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}/{}", self.operator, self.part())
+        write!(f, "{}/{}", self.operator, part(self.worker))
     }
 }
 

@@ -15,6 +15,17 @@ use std::{
 };
 use wait4::{ResUse, Wait4};
 
+/// Set by a supervisor in its nodes' environment.
+pub const SUPERVISED: &str = "BULKHEAD_SUPERVISED";
+
+/// Ties a node to the thread that starts it, so that it never outlives that.
+pub fn supervise(node: &mut Command) -> &mut Command {
+    // In a group of its own, a node does not get the terminal's Ctrl-C. We do, and stop it.
+    node.env(SUPERVISED, "1")
+        .process_group(0)
+        .stdin(Stdio::piped())
+}
+
 /// Starts processes from a thread that lives as long as this does, since the kernel ends a
 /// supervised node when the *thread* that started it ends.
 pub(super) struct Spawner(mpsc::Sender<(Command, mpsc::Sender<io::Result<Child>>)>);
@@ -32,12 +43,7 @@ impl Spawner {
 
     pub fn start(&self, mut command: Command, log: &Path) -> Result<Process> {
         let log = File::options().create(true).append(true).open(log)?;
-        // In a group of its own, a node does not get the terminal's Ctrl-C. We do, and stop it.
-        command.env("BULKHEAD_SUPERVISED", "1").process_group(0);
-        command
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(log);
+        supervise(&mut command).stdout(Stdio::piped()).stderr(log);
         let (to, started) = mpsc::channel();
         self.0.send((command, to)).ok();
         let mut child = started.recv()??;

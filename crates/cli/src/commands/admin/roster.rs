@@ -1,6 +1,7 @@
 //! `admin root` and `admin replace`: the motions about an operator.
 
 use super::{AdminSession, POLL};
+use crate::commands::operator::card::Card;
 use anyhow::{Result, ensure};
 use bulkhead_primitives::{OperatorId, PublicKey};
 use bulkhead_protocol::{
@@ -8,6 +9,7 @@ use bulkhead_protocol::{
     motion::Change,
     roster::{Addresses, RosterChange},
 };
+use std::path::PathBuf;
 
 /// Give an operator its first root key, or one in the place of a lost or stolen one
 ///
@@ -29,18 +31,44 @@ pub struct Root {
 pub struct Replace {
     /// The leaver's number, from 0
     operator: u8,
-    /// The public half of the newcomer's identity key
-    #[arg(long)]
+    /// The card that the newcomer's `bulkhead operator init` has made
+    #[arg(
+        long,
+        value_name = "FILE",
+        required_unless_present = "key",
+        conflicts_with = "Newcomer"
+    )]
+    card: Option<PathBuf>,
+    #[command(flatten)]
+    newcomer: Option<Newcomer>,
+}
+
+#[derive(Debug, clap::Args)]
+#[group(requires_all = ["key", "root", "control", "gateways"])]
+struct Newcomer {
+    /// In the place of a card: the public half of the newcomer's identity key
+    #[arg(long, required = false)]
     key: PublicKey,
     /// The public half of its root key
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", required = false)]
     root: PublicKey,
     /// Where its control node will listen
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", required = false)]
     control: String,
     /// Where one of its workers will listen. May be repeated
-    #[arg(long = "gateway", value_name = "HOST:PORT", required = true)]
+    #[arg(long = "gateway", value_name = "HOST:PORT")]
     gateways: Vec<String>,
+}
+
+impl From<Card> for Newcomer {
+    fn from(card: Card) -> Self {
+        Self {
+            key: card.key,
+            root: card.root,
+            control: card.control,
+            gateways: card.gateways,
+        }
+    }
 }
 
 impl AdminSession {
@@ -64,14 +92,16 @@ impl AdminSession {
     }
 
     pub(super) async fn replace(&self, replace: Replace) -> Result<String> {
-        let Replace {
-            operator,
+        let Newcomer {
             key,
             root,
             control,
             gateways,
-        } = replace;
-        let operator = OperatorId(operator);
+        } = match replace.newcomer {
+            Some(newcomer) => newcomer,
+            None => Card::read(&replace.card.unwrap_or_default())?.into(),
+        };
+        let operator = OperatorId(replace.operator);
         let change = RosterChange::Replace {
             operator,
             key: key.clone(),
@@ -88,8 +118,8 @@ impl AdminSession {
             "{operator} has had that key, and another has replaced it"
         );
         Ok(format!(
-            "{operator} is now the newcomer with the key {key}. It runs `bulkhead roster update`, and makes its \
-             control node's folder with `--replaces {}`",
+            "{operator} is now the newcomer with the key {key}. It runs `bulkhead roster update`, and starts \
+             with `bulkhead operator start server --replaces {}`",
             ledger.control_folder(operator).generation
         ))
     }

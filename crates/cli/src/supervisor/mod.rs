@@ -1,11 +1,13 @@
-//! A node's tie to the `bulkhead run`, `demo` or `up` that started it. A node started any other way
-//! has none.
+//! A node's tie to the `bulkhead run`, `demo`, `up` or `operator start` that started it. A node started
+//! any other way has none.
 //!
 //! The supervisor holds the node's standard input open, and the node ends when it closes. Each line
 //! on it asks how many bytes the node has sent, which the node answers on standard output.
 
+pub mod own_nodes;
+
 use anyhow::{Result, ensure};
-use bulkhead_devnet::local::{LocalCluster, Node};
+use bulkhead_devnet::local::{LocalCluster, Node, SUPERVISED};
 use bulkhead_host::Host;
 use bulkhead_primitives::Committee;
 use std::{
@@ -14,9 +16,6 @@ use std::{
     io::{self, Write},
     time::Duration,
 };
-
-/// Set by a supervisor in its nodes' environment.
-const SUPERVISED: &str = "BULKHEAD_SUPERVISED";
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
