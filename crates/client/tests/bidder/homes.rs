@@ -1,11 +1,12 @@
 //! A bidder goes to the worker that takes its sheets, and does without it when it must.
 
-use crate::{A_WHILE, exchange::*, gateways::stale_and_good, test};
+use crate::{A_WHILE, exchange::*, gateways::stale_and_good, test, test_with};
 use bulkhead_client::Fate;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
     bidder::{Directions, Reply, ShardHome},
     incarnation::Incarnation,
+    motion::{Change, Schedule},
     timing,
 };
 use bulkhead_simulator::Machine;
@@ -92,6 +93,45 @@ fn a_bidder_whose_homes_die_bids_and_gets_its_results() {
         }
         assert_eq!(send(&carrier, offer(2, 100)).await, Fate::Saved);
         assert_eq!(exchange.results(&carrier).await.len(), 3);
+    });
+}
+
+/// Or one starved worker would have all of its siblings' bidders dial anew, and then again to come home.
+#[test]
+fn a_home_does_not_send_its_bidders_away_because_a_sibling_lags() {
+    let setup = Setup {
+        shards: 2,
+        ..Setup::default()
+    };
+    test_with(setup, async |exchange| {
+        let warnings = Arc::new(AtomicU64::new(0));
+        let counted = warnings.clone();
+        let lie: Lie = Arc::new(move |_, reply| {
+            counted.fetch_add(matches!(reply, Reply::CutOff).into(), Relaxed);
+            Some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        exchange.world.sleep(A_WHILE).await;
+        let statuses = exchange.admin.statuses(A_WHILE).await;
+        let mut workers = statuses[&OperatorId(0)].workers.iter();
+        let sibling = workers.find(|it| it.counters.bidders == 0).unwrap();
+        assert_eq!(sibling.shards.len(), 1);
+        exchange.world.machine(&sibling.address).pause();
+        // Any news of the log has a worker probe its siblings.
+        let change = Change::Reschedule {
+            deployment: 0,
+            schedule: Schedule::BY_HAND,
+        };
+        exchange.admin.change(change).await.unwrap();
+        for linehaul in 100..106 {
+            exchange.world.sleep(timing::HEARTBEAT).await;
+            assert_eq!(send(&carrier, offer(0, linehaul)).await, Fate::Saved);
+        }
+        assert_eq!(
+            warnings.load(Relaxed),
+            0,
+            "the home says that it is cut off"
+        );
     });
 }
 

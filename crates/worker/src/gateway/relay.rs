@@ -67,21 +67,40 @@ impl Siblings {
 }
 
 impl Gateway {
-    /// Whether a bidder of this deployment may be better served at another of our gateways.
+    /// Whether any bidder of this deployment may be better served at another of our gateways.
+    ///
+    /// A sibling that lags looks silent from every gateway, and to send all their bidders round would add to
+    /// the load. So it has as long as lag can excuse.
     pub(super) fn is_cut_off(&self, deployment: DeploymentId) -> bool {
+        let shards = 0..self.worker.view().deployment(deployment).most_shards();
+        !self.worker.is_fed() || self.is_any_silent(deployment, shards, timing::HANG_AFTER)
+    }
+
+    /// The same for one bidder. Its sheets cannot wait that long for the sibling that takes them.
+    pub(super) fn is_cut_off_for(&self, account: &Account) -> bool {
+        let view = self.worker.view();
+        let deployment = view.deployment(account.deployment);
+        let rounds = deployment.first_open().round..deployment.first_future_round();
+        let shard_in = |round| deployment.sharding(round).intake_shard(account.party);
+        let shards = rounds.map(|round| shard_in(round).index());
+        self.is_cut_off(deployment.id)
+            || self.is_any_silent(deployment.id, shards, timing::OUTAGE_AFTER)
+    }
+
+    /// Whether a sibling that serves one of these shards has been silent for so long.
+    fn is_any_silent(
+        &self,
+        deployment: DeploymentId,
+        shards: impl Iterator<Item = u16> + Clone,
+        span: Duration,
+    ) -> bool {
         let worker = &self.worker;
-        if !worker.is_fed() {
-            return true;
-        }
         let now = worker.host.now();
         let view = worker.view();
-        let has_a_shard = |address: &str| {
-            let mut shards = 0..view.deployment(deployment).most_shards();
-            shards.any(|index| view.route(worker.me, deployment, index) == Some(address))
-        };
         self.siblings.0.lock().iter().any(|(address, sibling)| {
             let silence = sibling.silent_since.map(|since| now.since(since));
-            silence >= Some(timing::OUTAGE_AFTER) && has_a_shard(address)
+            let serves = |index| view.route(worker.me, deployment, index) == Some(address);
+            silence >= Some(span) && shards.clone().any(serves)
         })
     }
 
