@@ -7,6 +7,8 @@ The last run ([3100](3100-nation-under-real-quotas.md)) shared its hosts with a 
    How long do healthy workers leave their control node without a word, and are they late themselves then, or their packets? It takes 45 workers of four cores, and 48 players.
 2. **Written after that run: on 16 cores, beside two liars, do rounds go on now that [lag is no death](4111-lag-is-no-death.md)?** How long are starved workers really silent? And when were the bids due whose receipts are slow?
    The simulator's stalls are a guess at these VMs. It takes 63 workers of two cores, and 64 players, since one of 48 lost bids.
+3. **Written after that run had stopped: was it our 16 cores, or the tunnel?** A VM of two cores left its worker half of one. So the same on VMs of four cores, with our processes held to two, as if a network card did the tunnel's work.
+4. **What does question 1's run give on the final code**, with 64 players? It takes the same machines as question 3.
 
 ## The method
 `nation.py --seed 7304 --rounds 4`, in rounds of 120 s whose last 30 s keep their real pace: 100,000 connected parties, 50,000 posted loads and 10 million bids a round, under the default quotas for rounds of 600 s.
