@@ -8,13 +8,9 @@ use crate::{
     Block, BlockRef, Final, LogMessage, Offered, Position, Verifier, View, block::FRAMEFUL_BYTES,
     message::Past,
 };
-use bulkhead_host::{Host, Mesh};
+use bulkhead_host::{Answers, Fetcher, Host, InOrder, Mesh, Overlap};
 use bulkhead_primitives::{OperatorId, Roster, codec};
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
-use tokio::sync::mpsc;
+use std::{sync::Arc, time::Duration};
 
 /// How long an answer is waited for. It doubles whenever no peer has given anything.
 const PATIENCE_MIN: Duration = Duration::from_millis(250);
@@ -27,70 +23,68 @@ pub(crate) struct Gap {
     pub to: View,
 }
 
-/// Each peer has one place for its answers, so none can crowd out another's.
-pub(crate) type Answers = BTreeMap<OperatorId, mpsc::Sender<Past>>;
-
 pub(crate) struct Backfill {
     host: Host,
     roster: Roster,
     mesh: Mesh,
     /// The first is asked next.
-    turns: VecDeque<OperatorId>,
-    answers: BTreeMap<OperatorId, mpsc::Receiver<Past>>,
+    turns: Vec<OperatorId>,
+    pub answers: Arc<Answers<Past>>,
     patience: Duration,
 }
 
 impl Backfill {
-    pub fn new(host: &Host, roster: &Roster, me: OperatorId, mesh: &Mesh) -> (Self, Answers) {
-        let mut senders = Answers::new();
-        let mut answers = BTreeMap::new();
-        for peer in roster.committee().peers(me) {
-            let (sender, receiver) = mpsc::channel(1);
-            senders.insert(peer, sender);
-            answers.insert(peer, receiver);
-        }
-        let backfill = Self {
+    pub fn new(host: &Host, roster: &Roster, me: OperatorId, mesh: &Mesh) -> Self {
+        Self {
             host: host.clone(),
             roster: roster.clone(),
             mesh: mesh.clone(),
-            turns: answers.keys().copied().collect(),
-            answers,
+            turns: roster.committee().peers(me).collect(),
+            answers: Arc::default(),
             patience: PATIENCE_MIN,
-        };
-        (backfill, senders)
+        }
     }
 
     /// Some of the next lots, checked, each with where the log stands after it. Empty, after a pause,
     /// if no peer gives any. The peers take turns, so a cheater gains nothing by giving little.
     pub async fn lots_after(&mut self, start: &Position) -> Vec<(Final, Position)> {
-        let mut verifier = Verifier::at(&self.roster, start.clone());
-        let mut taken = Vec::new();
-        for _ in 0..self.turns.len() {
-            let peer = self.turns[0];
+        let host = &self.host;
+        let attempt = async |peer| {
+            let asked = host.now();
+            let mut lots = Vec::new();
+            self.take_from(peer, start, &mut lots).await;
+            (!lots.is_empty()).then(|| (peer, lots, host.now().since(asked)))
+        };
+        let fetch = InOrder {
+            sources: self.turns.clone(),
+            overlap: Overlap::OneAtATime,
+            pause: PATIENCE_MIN,
+            attempt: |_, peer| attempt(peer),
+        };
+        let fetched = Fetcher::new(host, &fetch).run_lap(1).await;
+        let Some((peer, lots, took)) = fetched else {
+            host.sleep(PATIENCE_MIN).await;
+            self.patience = PATIENCE_MAX.min(2 * self.patience);
+            return Vec::new();
+        };
+        while self.turns.last() != Some(&peer) {
             self.turns.rotate_left(1);
-            let asked = self.host.now();
-            self.take_from(peer, &mut verifier, &mut taken).await;
-            if !taken.is_empty() {
-                // After an outage, a dead peer must not cost the longest wait at each of its turns.
-                let ample = 4 * self.host.now().since(asked);
-                if ample < self.patience {
-                    self.patience = PATIENCE_MIN.max(self.patience / 2);
-                }
-                return taken;
-            }
         }
-        self.host.sleep(PATIENCE_MIN).await;
-        self.patience = PATIENCE_MAX.min(2 * self.patience);
-        taken
+        // After an outage, a dead peer must not cost the longest wait at each of its turns.
+        if 4 * took < self.patience {
+            self.patience = PATIENCE_MIN.max(self.patience / 2);
+        }
+        lots
     }
 
     /// Takes one answer's lots, up to the first that is false, or until they fill a frame.
     async fn take_from(
-        &mut self,
+        &self,
         peer: OperatorId,
-        verifier: &mut Verifier,
+        start: &Position,
         taken: &mut Vec<(Final, Position)>,
     ) -> Option<()> {
+        let mut verifier = Verifier::at(&self.roster, start.clone());
         let Past::Lots(lots) = self.ask(peer, verifier.tip().view, None).await? else {
             return None;
         };
@@ -119,24 +113,17 @@ impl Backfill {
         Some(())
     }
 
-    async fn ancestors(
-        &mut self,
-        peer: OperatorId,
-        after: View,
-        top: BlockRef,
-    ) -> Option<Vec<Block>> {
+    async fn ancestors(&self, peer: OperatorId, after: View, top: BlockRef) -> Option<Vec<Block>> {
         match self.ask(peer, after, Some(top)).await? {
             Past::Ancestors(blocks) => Some(blocks),
             Past::Lots(_) => None,
         }
     }
 
-    async fn ask(&mut self, peer: OperatorId, after: View, top: Option<BlockRef>) -> Option<Past> {
-        let answers = self.answers.get_mut(&peer)?;
-        // One that came too late for an earlier question.
-        answers.try_recv().ok();
+    async fn ask(&self, peer: OperatorId, after: View, top: Option<BlockRef>) -> Option<Past> {
+        let answers = self.answers.expect(peer);
         let question = LogMessage::WantPast { after, top };
         self.mesh.send(peer, codec::encode(&question));
-        self.host.timeout(self.patience, answers.recv()).await?
+        self.host.timeout(self.patience, answers.next()).await
     }
 }

@@ -272,6 +272,11 @@ impl Endpoint {
         self.mesh.route(peer, &contact.control, &contact.key);
     }
 
+    /// For a task that sends by itself.
+    pub fn mesh(&self) -> Mesh {
+        self.mesh.clone()
+    }
+
     pub fn send(&self, to: OperatorId, message: &ControlMessage) {
         self.mesh.send(to, codec::encode(message));
     }

@@ -10,79 +10,78 @@ use bulkhead_consensus::{
     ColdLog,
     refounding::{read_whole_log, whole_after},
 };
-use bulkhead_primitives::{Certificate, Digest, Instant, OperatorId, Roster, Signed};
+use bulkhead_host::{Fetcher, Host, InOrder, Latest, Mesh, Overlap, Task};
+use bulkhead_primitives::{Certificate, Digest, OperatorId, Roster, Signed, codec};
 use bulkhead_protocol::{
     genesis::SignedGenesis,
     roster::Directory,
     snapshot::{Download, Image, Piece, SnapshotId, Summary},
     timing,
 };
-use std::{collections::VecDeque, time::Duration};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
 
 /// How long one peer has to itself. It doubles with each that fails, or on a slow link the repeats
 /// would crowd out the answer.
 const PATIENCE_MIN: Duration = Duration::from_millis(200);
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
 
-pub(crate) struct Fetch {
-    download: Download,
-    /// The first is the one that we ask.
-    peers: VecDeque<OperatorId>,
-    patience: Duration,
-    overdue: Instant,
+/// A task asks for the pieces, and whoever reads the endpoint brings them, from any peer.
+pub(crate) struct ImageFetch {
+    download: Arc<Latest<Download>>,
+    _asking: Task,
 }
 
-impl Fetch {
+impl ImageFetch {
     pub fn begin(id: SnapshotId, context: &NodeContext, endpoint: &Endpoint) -> Self {
-        let mut fetch = Self {
-            download: Download::new(id),
-            peers: context.peers().collect(),
-            patience: PATIENCE_MIN,
-            overdue: Instant::NEVER,
-        };
-        fetch.ask(context, endpoint);
-        fetch
+        let host = &context.host;
+        let download = Arc::new(Latest::new(Download::new(id)));
+        let peers = context.peers().collect();
+        let asking = keep_asking(host.clone(), endpoint.mesh(), peers, download.clone());
+        let _asking = host.spawn(asking);
+        Self { download, _asking }
     }
 
     /// Turns to another image. The peers that have failed us stay at the back.
-    pub fn switch_to(&mut self, id: SnapshotId) {
-        self.download = Download::new(id);
+    pub fn switch_to(&self, id: SnapshotId) {
+        self.download.update(|it| *it = Download::new(id));
     }
 
     /// Gives the image once it is whole.
-    pub fn take(
-        &mut self,
-        piece: Piece,
-        context: &NodeContext,
-        endpoint: &Endpoint,
-    ) -> Option<Image> {
-        if !self.download.take(piece) {
+    pub fn take(&self, piece: Piece) -> Option<Image> {
+        self.download
+            .update(|it| it.take(piece).then(|| it.image())?)
+    }
+}
+
+/// A peer has its turn for as long as the pieces come in time.
+async fn keep_asking(
+    host: Host,
+    mesh: Mesh,
+    peers: Vec<OperatorId>,
+    download: Arc<Latest<Download>>,
+) {
+    let question = |download: &Download| (download.id().digest, download.wanted());
+    let patience = Mutex::new(PATIENCE_MIN);
+    let draw_on = async |peer| loop {
+        let (image, number) = download.read(question);
+        let want = ControlMessage::WantPiece { image, number };
+        mesh.send(peer, codec::encode(&want));
+        let wait = *patience.lock();
+        let has_come = download.until(|it| question(it) != (image, number));
+        if host.timeout(wait, has_come).await.is_none() {
+            *patience.lock() = PATIENCE_MAX.min(2 * wait);
             return None;
         }
-        let image = self.download.image();
-        if image.is_none() {
-            self.patience = PATIENCE_MIN;
-            self.ask(context, endpoint);
-        }
-        image
-    }
-
-    pub fn ask_another_if_overdue(&mut self, context: &NodeContext, endpoint: &Endpoint) {
-        if context.host.now() >= self.overdue {
-            self.peers.rotate_left(1);
-            self.patience = PATIENCE_MAX.min(2 * self.patience);
-            self.ask(context, endpoint);
-        }
-    }
-
-    fn ask(&mut self, context: &NodeContext, endpoint: &Endpoint) {
-        let question = ControlMessage::WantPiece {
-            image: self.download.id().digest,
-            number: self.download.wanted(),
-        };
-        endpoint.send(self.peers[0], &question);
-        self.overdue = context.host.now() + self.patience;
-    }
+        *patience.lock() = PATIENCE_MIN;
+    };
+    let fetch = InOrder {
+        sources: peers,
+        overlap: Overlap::OneAtATime,
+        pause: Duration::ZERO,
+        attempt: |_, peer| draw_on(peer),
+    };
+    Fetcher::new(&host, &fetch).run().await
 }
 
 /// The image that the genesis names, from the disk or else from the peers. Every node keeps it,
@@ -96,17 +95,16 @@ pub(crate) async fn starting_image(
     if let Some(image) = load_starting(host, id).await? {
         return Ok(image);
     }
-    let mut fetch = Fetch::begin(id, context, endpoint);
+    let fetch = ImageFetch::begin(id, context, endpoint);
     loop {
         // Whoever else calls meanwhile calls again.
-        if let Some(Inbound::Peer(_, message)) = host.timeout(PATIENCE_MIN, endpoint.next()).await
+        if let Inbound::Peer(_, message) = endpoint.next().await
             && let ControlMessage::Piece(piece) = *message
-            && let Some(image) = fetch.take(piece, context, endpoint)
+            && let Some(image) = fetch.take(piece)
         {
             store_snapshot(host, &image).await?;
             return Ok(image);
         }
-        fetch.ask_another_if_overdue(context, endpoint);
     }
 }
 
@@ -161,7 +159,7 @@ struct Replacement {
     directory: Directory,
     /// The disk lacks some of the blocks after an earlier snapshot.
     view_min: u64,
-    fetching: Option<(Certificate<Summary>, Fetch)>,
+    fetching: Option<(Certificate<Summary>, ImageFetch)>,
 }
 
 impl Replacement {
@@ -180,11 +178,7 @@ impl Replacement {
         let vote = Signed::new(outdated, &self.roster, context.me, &context.key);
         endpoint.broadcast(&ControlMessage::SnapshotVote(vote));
         loop {
-            if let Some((_, fetch)) = &mut self.fetching {
-                fetch.ask_another_if_overdue(context, endpoint);
-            }
-            let inbound = context.host.timeout(PATIENCE_MIN, endpoint.next()).await;
-            let Some(Inbound::Peer(_, message)) = inbound else {
+            let Inbound::Peer(_, message) = endpoint.next().await else {
                 continue;
             };
             match *message {
@@ -192,12 +186,12 @@ impl Replacement {
                     endpoint.follow(self.directory.cluster(), context.peers());
                 }
                 ControlMessage::Snapshot(summary) if self.wants(&summary) => {
-                    let fetch = Fetch::begin(summary.statement.image, context, endpoint);
+                    let fetch = ImageFetch::begin(summary.statement.image, context, endpoint);
                     self.fetching = Some((summary, fetch));
                 }
                 ControlMessage::Piece(piece) => {
-                    if let Some((summary, fetch)) = &mut self.fetching
-                        && let Some(image) = fetch.take(piece, context, endpoint)
+                    if let Some((summary, fetch)) = &self.fetching
+                        && let Some(image) = fetch.take(piece)
                     {
                         let summary = summary.clone();
                         return Certified { summary, image };

@@ -59,6 +59,44 @@ pub enum Overlap {
     /// Hedged requests (Dean and Barroso, 2013): one more operator is asked whenever the latest
     /// attempt has taken this long.
     HedgedAfter(Duration),
+    /// For data so small that all may send it. Each attempt must have a timeout of its own, since
+    /// the lap ends with the last.
+    AllAtOnce,
+}
+
+/// The [`Fetch`] whose sources are known beforehand. `attempt` gets the lap and the source.
+pub struct InOrder<Attempt> {
+    pub sources: Vec<OperatorId>,
+    pub overlap: Overlap,
+    pub pause: Duration,
+    pub attempt: Attempt,
+}
+
+impl<Attempt, Attempting, Data> Fetch for InOrder<Attempt>
+where
+    Attempt: Fn(u32, OperatorId) -> Attempting + Sync,
+    Attempting: Future<Output = Option<Data>> + Send,
+    Data: Send,
+{
+    type Data = Data;
+    type Offer = ();
+
+    fn overlap(&self) -> Overlap {
+        self.overlap
+    }
+
+    fn pause(&self) -> Duration {
+        self.pause
+    }
+
+    async fn choose(&self, _lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, ())> {
+        let source = self.sources.iter().find(|it| !asked.contains(it))?;
+        Some((*source, ()))
+    }
+
+    async fn attempt(&self, lap: u32, source: OperatorId, (): ()) -> Option<Data> {
+        (self.attempt)(lap, source).await
+    }
 }
 
 /// Carries out a [`Fetch`]. Dropping it ends every attempt.
@@ -98,11 +136,16 @@ impl<'a, F: Fetch> Fetcher<'a, F> {
     /// hedged attempts outlast the lap, further laps follow until none is under way.
     pub async fn run_lap(mut self, lap: u32) -> Option<F::Data> {
         self.lap = lap;
+        self.run_until(|| true).await
+    }
+
+    /// Gives up after a lap if no attempt is under way, and there is no more hope.
+    pub async fn run_until(mut self, is_hopeless: impl Fn() -> bool) -> Option<F::Data> {
         loop {
             if let Some(data) = self.go_round().await {
                 return Some(data);
             }
-            if self.attempts.sources.is_empty() {
+            if self.attempts.sources.is_empty() && is_hopeless() {
                 return None;
             }
             if let Some(data) = self.pause().await {
@@ -128,16 +171,18 @@ impl<'a, F: Fetch> Fetcher<'a, F> {
         // An operator that is still at work on an earlier lap's attempt is not asked again.
         let mut asked = self.attempts.sources.clone();
         loop {
-            let (source, offer) = tokio::select! {
+            let chosen = tokio::select! {
                 biased;
                 data = self.attempts.success() => return Some(data),
-                chosen = fetch.choose(lap, &asked) => chosen?,
+                chosen = fetch.choose(lap, &asked) => chosen,
             };
+            let Some((source, offer)) = chosen else { break };
             asked.insert(source);
             self.attempts
                 .start(source, fetch.attempt(lap, source, offer).boxed());
 
             let hedge = match fetch.overlap() {
+                Overlap::AllAtOnce => continue,
                 Overlap::OneAtATime => Box::pin(pending()),
                 Overlap::HedgedAfter(delay) => self.host.sleep(delay),
             };
@@ -151,6 +196,12 @@ impl<'a, F: Fetch> Fetcher<'a, F> {
                 () = hedge => {}
             }
         }
+        while matches!(fetch.overlap(), Overlap::AllAtOnce) && !self.attempts.sources.is_empty() {
+            if let Some(data) = self.attempts.next_outcome().await {
+                return Some(data);
+            }
+        }
+        None
     }
 }
 

@@ -10,7 +10,7 @@
 use crate::{
     RecordMessage, Records, piece_reader, record::EncodedRecord, state_sync, voucher_transfer,
 };
-use bulkhead_host::{DiskError, Latest, TokenBucket};
+use bulkhead_host::{Answers, DiskError, Latest, TokenBucket};
 use bulkhead_primitives::{OperatorId, Window, codec};
 use bulkhead_protocol::{record::PIECE_BYTES, timing, voucher::VoucherPage};
 use bytes::Bytes;
@@ -46,24 +46,13 @@ pub struct ShortRecord {
 #[derive(Default)]
 pub struct Inboxes {
     questions: Latest<BTreeMap<OperatorId, Vec<Window>>>,
-    /// A peer has a place only while its answer is awaited.
-    answers: Latest<BTreeMap<OperatorId, Option<Vec<ShortRecord>>>>,
+    pub answers: Answers<Vec<ShortRecord>>,
 }
 
 impl Inboxes {
-    pub fn awaits(&self, peer: OperatorId) -> bool {
-        self.answers.read(|it| matches!(it.get(&peer), Some(None)))
-    }
-
     pub fn hear_question(&self, from: OperatorId, windows: Vec<Window>) {
         if windows.len() <= BATCH_WINDOWS_MAX {
             self.questions.update(|it| it.insert(from, windows));
-        }
-    }
-
-    pub fn hear_answer(&self, from: OperatorId, batch: Vec<ShortRecord>) {
-        if self.awaits(from) {
-            self.answers.update(|it| it.insert(from, Some(batch)));
         }
     }
 }
@@ -191,16 +180,14 @@ impl Sweep<'_> {
 
     async fn ask(&self, peer: OperatorId, windows: Vec<Window>) -> Option<Vec<ShortRecord>> {
         let records = self.records;
-        let answers = &records.batches.answers;
-        answers.update(|it| it.insert(peer, None));
+        let answers = records.batches.answers.expect(peer);
         records.tell(peer, RecordMessage::WantBatch(windows));
         tokio::select! {
             biased;
-            () = answers.until(|it| matches!(it.get(&peer), Some(Some(_)))) => {}
-            () = self.is_over.until(|it| *it) => {}
-            () = records.host.sleep(timing::GIVE_UP_AFTER) => {}
+            batch = answers.next() => Some(batch),
+            () = self.is_over.until(|it| *it) => None,
+            () = records.host.sleep(timing::GIVE_UP_AFTER) => None,
         }
-        answers.update(|it| it.remove(&peer))?
     }
 
     /// `false` if the record is false.

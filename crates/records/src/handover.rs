@@ -226,16 +226,6 @@ async fn take<T, Checking: Future<Output = Option<T>>>(
     None
 }
 
-/// As [`fetch`], however long it takes until a sibling offers it.
-pub async fn fetch_when_offered(records: &Arc<Records>, window: Window) -> EncodedRecord {
-    loop {
-        if let Some(record) = fetch(records, window).await {
-            return record;
-        }
-        records.host.sleep(timing::RETRY).await;
-    }
-}
-
 async fn download(
     records: &Records,
     shard: Shard,

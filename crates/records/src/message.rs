@@ -32,7 +32,7 @@ impl Records {
     pub fn wants(&self, from: OperatorId, message: &RecordMessage) -> bool {
         match message {
             RecordMessage::Piece(piece) => self.downloads.wants(from, piece),
-            RecordMessage::Batch(_) => self.batches.awaits(from),
+            RecordMessage::Batch(_) => self.batches.answers.awaits(from),
             _ => false,
         }
     }
@@ -49,7 +49,7 @@ impl Records {
             }
             RecordMessage::Piece(piece) => self.downloads.deliver(from, piece),
             RecordMessage::WantBatch(windows) => self.batches.hear_question(from, windows),
-            RecordMessage::Batch(batch) => self.batches.hear_answer(from, batch),
+            RecordMessage::Batch(batch) => self.batches.answers.hear(from, batch),
             RecordMessage::MayBeCold(window) => self.hear_claim(from, window),
             RecordMessage::Vouching(window, message) => self.take_vouching(from, window, message),
             RecordMessage::WantVoucherPage(window, number) => {
@@ -57,8 +57,7 @@ impl Records {
                 questions.update(|questions| questions.insert(from, (window, number)));
             }
             RecordMessage::VoucherPage(window, page) => {
-                let answers = &self.voucher_transfer.answers;
-                answers.update(|answers| answers.insert(from, (window, page)));
+                self.voucher_transfer.answers.hear(from, (window, page));
             }
         }
     }

@@ -3,6 +3,9 @@
 //! A record proves itself, so any peer will do. Its first piece proves how long it may be, so one
 //! peer's word is enough. A cheater can still send that many false pieces, or send true ones
 //! slowly. So a copy that takes long is joined by another, up to t + 1, of which one is honest.
+//!
+//! Our own operator is the first source in each lap, and stands for the siblings that have served the
+//! shard before ([`handover`]). Their disks may be slow or hang, so they have no more time to themselves than a peer has.
 
 use crate::{
     RecordMessage, Records,
@@ -75,11 +78,7 @@ struct Download<'a> {
 /// Fetches and announces a window's record, however long that takes.
 pub async fn adopt(records: &Arc<Records>, window: Window) -> EncodedRecord {
     let download = Download::new(records, window);
-    tokio::select! {
-        biased;
-        record = Fetcher::new(&records.host, &download).run() => record,
-        record = handover::fetch_when_offered(records, window) => record,
-    }
+    Fetcher::new(&records.host, &download).run().await
 }
 
 /// Fetches the records that the archive lacks and no live window will bring. One that nobody has
@@ -129,11 +128,9 @@ async fn fetch_each(
         if records.server.is_live(window) || records.archive.has_copy(window) {
             continue;
         }
-        let mut fetched = inherit(records, window).await;
-        if fetched.is_none() {
-            let download = Download::new(records, window);
-            fetched = Fetcher::new(&records.host, &download).run_lap(lap).await;
-        }
+        let download = Download::new(records, window);
+        let fetched = Fetcher::new(&records.host, &download).run_lap(lap).await;
+        drop(download);
         let Some(record) = fetched else {
             if !records.archive.is_stored(window) {
                 records.note_vain_search(window);
@@ -149,22 +146,6 @@ async fn fetch_each(
         has_stored = true;
     }
     Ok(has_stored)
-}
-
-/// Takes a record from a sibling that offers it. That sibling's disk may be slow or hang, so it has
-/// no more time to itself than a peer has.
-async fn inherit(records: &Arc<Records>, window: Window) -> Option<EncodedRecord> {
-    let host = &records.host;
-    let from_peers = async {
-        host.sleep(HEDGE_AFTER).await;
-        let download = Download::new(records, window);
-        Fetcher::new(host, &download).run().await
-    };
-    tokio::select! {
-        biased;
-        record = handover::fetch(records, window) => record,
-        record = from_peers => Some(record),
-    }
 }
 
 impl<'a> Download<'a> {
@@ -191,8 +172,8 @@ impl<'a> Download<'a> {
 
 impl Fetch for Download<'_> {
     type Data = EncodedRecord;
-    /// Room for the copy.
-    type Offer = OwnedSemaphorePermit;
+    /// Room for a peer's copy.
+    type Offer = Option<OwnedSemaphorePermit>;
 
     fn overlap(&self) -> Overlap {
         Overlap::HedgedAfter(HEDGE_AFTER)
@@ -203,12 +184,15 @@ impl Fetch for Download<'_> {
         Duration::ZERO
     }
 
-    /// Probes everyone, and picks whoever is first to say that it has the record.
+    /// After the siblings, probes every peer, and picks whoever is first to say that it has the record.
     async fn choose(
         &self,
         lap: u32,
         asked: &BTreeSet<OperatorId>,
     ) -> Option<(OperatorId, Self::Offer)> {
+        if !asked.contains(&self.records.me) {
+            return Some((self.records.me, None));
+        }
         let room = self.copies.clone().acquire_owned().await.ok()?;
         // A copy that is being checked is most likely true.
         drop(self.checking.lock().await);
@@ -221,7 +205,7 @@ impl Fetch for Download<'_> {
         let wait = timing::HEDGE * lap.min(8);
         let host = &self.records.host;
         let peer = host.timeout(wait, offers.next()).await??;
-        Some((peer, room))
+        Some((peer, Some(room)))
     }
 
     async fn attempt(
@@ -230,6 +214,9 @@ impl Fetch for Download<'_> {
         peer: OperatorId,
         _room: Self::Offer,
     ) -> Option<EncodedRecord> {
+        if peer == self.records.me {
+            return handover::fetch(self.records, self.window).await;
+        }
         if let Some(encoded) = self.fetch(peer).await
             && let Some(record) = self.check(encoded).await
         {

@@ -11,13 +11,14 @@ use crate::{
     record::EncodedRecord,
     voucher_store::{Need, page_in},
 };
-use bulkhead_host::{DiskError, Latest, TokenBucket};
+use bulkhead_host::{Answers, DiskError, Fetcher, InOrder, Latest, Overlap, TokenBucket};
 use bulkhead_primitives::{AuctionId, OperatorId, Party, Window};
 use bulkhead_protocol::{
     timing,
     voucher::{self, PAGE_RECIPIENTS, VoucherExcerpt, VoucherPage},
 };
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,7 +36,7 @@ const REMOTE_PAUSE: Duration = Duration::from_secs(20);
 pub struct Inboxes {
     pub questions: Latest<BTreeMap<OperatorId, (Window, u32)>>,
     /// `None` says that the peer lacks the voucher.
-    pub answers: Latest<BTreeMap<OperatorId, (Window, Option<VoucherPage>)>>,
+    pub answers: Answers<(Window, Option<VoucherPage>)>,
 }
 
 /// Sends peers the pages that they ask for. A question is dropped if its asker is in debt.
@@ -148,44 +149,52 @@ async fn from_peers(records: &Records, window: Window) -> Option<Vec<VoucherPage
 
 async fn page_from_peers(records: &Records, window: Window, number: u32) -> Option<VoucherPage> {
     let committee = records.roster.committee();
-    let answers = &records.voucher_transfer.answers;
-    let mut lacking = BTreeSet::new();
-    let mut pause = timing::HEDGE;
-    loop {
-        for peer in committee.peers(records.me) {
-            if !lacking.contains(&peer) {
-                records.tell(peer, RecordMessage::WantVoucherPage(window, number));
+    let lacking = &Mutex::new(BTreeSet::new());
+    let fetch = InOrder {
+        sources: committee.peers(records.me).collect(),
+        overlap: Overlap::AllAtOnce,
+        // Each peer that may have the page is waited for, which is pause enough.
+        pause: Duration::ZERO,
+        attempt: |lap: u32, peer| async move {
+            if lacking.lock().contains(&peer) {
+                return None;
             }
-        }
-        let mut overdue = records.host.sleep(pause);
-        while lacking.len() < committee.size() - 1 {
-            tokio::select! {
-                biased;
-                () = &mut overdue => break,
-                () = answers.until(|answers| !answers.is_empty()) => {}
+            let patience = timing::RESEND_MAX.min(timing::HEDGE * 2u32.saturating_pow(lap - 1));
+            let asking = page_from(records, peer, window, number);
+            let page = records.host.timeout(patience, asking).await?;
+            if page.is_none() {
+                lacking.lock().insert(peer);
             }
-            for (peer, (about, page)) in answers.update(std::mem::take) {
-                if about != window {
-                    continue;
-                }
-                let Some(page) = page else {
-                    lacking.insert(peer);
-                    continue;
-                };
-                if let Some(page) = verified(records, window, number, page).await {
-                    return Some(page);
-                }
-            }
-        }
+            page
+        },
+    };
+    let is_hopeless = || {
         // With us they are a quorum, and the others may be silent for good.
-        if lacking.len() + 1 >= committee.quorum() {
-            return None;
-        }
+        let is_lacked = lacking.lock().len() + 1 >= committee.quorum();
         // Peers whose cold stores fail are silent too. Nothing waits for the record, so nothing may for this.
-        if records.archive.is_lost(window) {
-            return None;
+        is_lacked || records.archive.is_lost(window)
+    };
+    Fetcher::new(&records.host, &fetch)
+        .run_until(is_hopeless)
+        .await
+}
+
+/// `None` if the peer says that it lacks the page. A false page counts as silence.
+async fn page_from(
+    records: &Records,
+    peer: OperatorId,
+    window: Window,
+    number: u32,
+) -> Option<VoucherPage> {
+    let answers = records.voucher_transfer.answers.expect(peer);
+    records.tell(peer, RecordMessage::WantVoucherPage(window, number));
+    loop {
+        let (about, page) = answers.next().await;
+        if about == window
+            && let Some(page) = verified(records, window, number, page?).await
+        {
+            return Some(page);
         }
-        pause = timing::RESEND_MAX.min(2 * pause);
     }
 }
 

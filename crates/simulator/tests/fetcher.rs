@@ -1,6 +1,6 @@
 //! Whom the fetcher asks, and when, in virtual time.
 
-use bulkhead_host::{Fetch, Fetcher, Host, Overlap};
+use bulkhead_host::{Answers, Fetch, Fetcher, Host, Overlap};
 use bulkhead_primitives::{Instant, OperatorId};
 use bulkhead_simulator::Simulation;
 use parking_lot::Mutex;
@@ -167,5 +167,53 @@ fn a_single_lap_has_the_given_number_and_ends_when_all_have_failed() {
         assert_eq!(Fetcher::new(&host, &script).run_lap(4).await, None);
         assert_eq!(*script.starts.lock(), [(0, 4, 0), (1, 4, 1)]);
         assert_eq!(Fetcher::new(&host, &script).run_lap(5).await, Some(1));
+    });
+}
+
+#[test]
+fn all_at_once_takes_the_quickest_and_its_lap_ends_with_the_last_failure() {
+    let sources = [
+        Source::Stalls,
+        Source::Answers { after: 5 },
+        Source::Answers { after: 2 },
+    ];
+    let starts = vec![(0, 1, 0), (0, 1, 1), (0, 1, 2)];
+    assert_eq!(fetch(Overlap::AllAtOnce, &sources), (2, 2, starts));
+
+    let sources = [Source::Fails { after: 30 }, Source::AnswersInLap(2)];
+    let starts = vec![(0, 1, 0), (0, 1, 1), (130, 2, 0), (130, 2, 1)];
+    assert_eq!(fetch(Overlap::AllAtOnce, &sources), (1, 130, starts));
+}
+
+#[test]
+fn a_fetch_is_given_up_only_at_the_end_of_a_lap_and_without_hope() {
+    Simulation::new(0).run(async |world| {
+        let host = world.host();
+        let script = Script::new(
+            host.clone(),
+            Overlap::AllAtOnce,
+            &[Source::Fails { after: 30 }],
+        );
+        let fetching = Fetcher::new(&host, &script).run_until(|| script.second() > 140);
+        assert_eq!(fetching.await, None);
+        assert_eq!(script.second(), 160);
+    });
+}
+
+#[test]
+fn only_an_awaited_peers_latest_answer_is_kept() {
+    Simulation::new(0).run(async |world| {
+        let answers = Answers::default();
+        let [asked, other] = [0, 1].map(OperatorId);
+        answers.hear(asked, "unasked");
+        let awaited = answers.expect(asked);
+        answers.hear(other, "another's");
+        assert_eq!(world.host().timeout(PAUSE, awaited.next()).await, None);
+        assert!(answers.awaits(asked) && !answers.awaits(other));
+        answers.hear(asked, "stale");
+        answers.hear(asked, "latest");
+        assert_eq!(awaited.next().await, "latest");
+        drop(awaited);
+        assert!(!answers.awaits(asked));
     });
 }

@@ -3,10 +3,16 @@
 //! It knows of no shard and no gateway. Those belong to the [`Worker`](crate::worker::Worker).
 
 use crate::{
-    account::Account, config::Config, door::Submission, error::Error, memory::Budgets,
-    precedence::Precedence, waits::Waits, wire::SiblingMessage,
+    account::Account,
+    config::Config,
+    door::Submission,
+    error::Error,
+    memory::Budgets,
+    precedence::Precedence,
+    waits::Waits,
+    wire::{Greeting, SiblingMessage},
 };
-use bulkhead_host::{Host, Latest, Sender, Spool, Task};
+use bulkhead_host::{Host, Latest, Limits, Link, Sender, Spool, Task};
 use bulkhead_mpc_core::Evidence;
 use bulkhead_primitives::{
     DeploymentId, LiveRoster, OperatorId, SecretKey, Shard, Signed, Statement, Window, codec,
@@ -16,6 +22,7 @@ use bulkhead_protocol::{
     feed::{Counters, Report},
     ledger::{Entry, Ledger},
     sheet::{Refusal, Sheet},
+    timing,
     view::FeedState,
 };
 use parking_lot::Mutex;
@@ -117,6 +124,26 @@ impl Process {
                 failures.send(error).ok();
             }
         })
+    }
+
+    /// Opens a link to the worker that serves a shard at this operator, which may be our own.
+    pub async fn call_shard(
+        &self,
+        operator: OperatorId,
+        (deployment, index): (DeploymentId, u16),
+        limits: Limits,
+        greeting: Greeting,
+    ) -> Option<Link> {
+        let address = self.view().route(operator, deployment, index)?.to_owned();
+        let peer = self.roster.key(operator)?;
+        let connecting = self.host.connect(&address, &self.key, peer, limits);
+        let link = self
+            .host
+            .timeout(timing::STEP_TIMEOUT, connecting)
+            .await?
+            .ok()?;
+        link.sender.send(greeting.frame(&self.roster));
+        Some(link)
     }
 
     /// A report may be lost, so whoever needs one to arrive sends it again.

@@ -4,7 +4,9 @@
 //! lost everything signs the same again.
 
 use super::ControlNode;
-use crate::{Error, message::ControlMessage, snapshot_fetch::Fetch, snapshot_store::Certified};
+use crate::{
+    Error, message::ControlMessage, snapshot_fetch::ImageFetch, snapshot_store::Certified,
+};
 use bulkhead_consensus::BlockRef;
 use bulkhead_host::Task;
 use bulkhead_primitives::{Certificate, Digest, OperatorId, Signed};
@@ -32,7 +34,7 @@ pub(super) struct Checkpoints {
     previous: Option<Image>,
     /// The one that the genesis names.
     starting: Option<Image>,
-    fetching: Option<(Certificate<Summary>, Fetch)>,
+    fetching: Option<(Certificate<Summary>, ImageFetch)>,
 }
 
 impl Checkpoints {
@@ -98,9 +100,6 @@ impl ControlNode {
         let passed = self.ledger.checkpoints();
         let fetching = &mut self.checkpoints.fetching;
         fetching.take_if(|(summary, _)| summary.statement.serial <= passed);
-        if let Some((_, fetch)) = fetching {
-            fetch.ask_another_if_overdue(&self.context, &self.endpoint);
-        }
         Ok(())
     }
 
@@ -260,7 +259,12 @@ impl ControlNode {
                 *known = summary;
                 fetch.switch_to(image);
             }
-            None => *fetching = Some((summary, Fetch::begin(image, &self.context, &self.endpoint))),
+            None => {
+                *fetching = Some((
+                    summary,
+                    ImageFetch::begin(image, &self.context, &self.endpoint),
+                ))
+            }
         }
         Ok(())
     }
@@ -272,8 +276,8 @@ impl ControlNode {
     }
 
     pub(super) async fn hear_piece(&mut self, piece: Piece) -> Result<(), Error> {
-        if let Some((_, fetch)) = &mut self.checkpoints.fetching
-            && let Some(image) = fetch.take(piece, &self.context, &self.endpoint)
+        if let Some((_, fetch)) = &self.checkpoints.fetching
+            && let Some(image) = fetch.take(piece)
             && let Some((summary, _)) = self.checkpoints.fetching.take()
             // The log may have been quicker, and a ledger never goes back.
             && summary.statement.serial > self.ledger.checkpoints()

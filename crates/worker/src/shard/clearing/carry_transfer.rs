@@ -9,17 +9,13 @@ use crate::{
     shard::local::LocalShard,
     wire::{CARRY_LIMITS, Greeting},
 };
-use bulkhead_host::{Fetch, Fetcher, Link, Overlap, TokenBucket};
+use bulkhead_host::{Fetcher, InOrder, Link, Overlap, TokenBucket};
 use bulkhead_primitives::{Committee, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{record::Carry, resting::HandOver, results::Publication, timing};
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
 /// How many other shards are searched at once.
@@ -72,7 +68,18 @@ pub async fn fetch(
         wanted,
         waits: Mutex::default(),
     };
-    Fetcher::new(&local.process.host, &download).run().await
+    let process = &local.process;
+    // Our own operator is the nearest, so it is asked first. Going on from there spreads the
+    // readers over the others.
+    let mut sources = Vec::from_iter(process.roster.committee().operators());
+    sources.rotate_left(process.me.index());
+    let fetch = InOrder {
+        sources,
+        overlap: Overlap::HedgedAfter(timing::RETRY),
+        pause: timing::HEDGE,
+        attempt: |_, operator| fetch_from(&download, operator),
+    };
+    Fetcher::new(&process.host, &fetch).run().await
 }
 
 struct CarryDownload<'a> {
@@ -82,42 +89,6 @@ struct CarryDownload<'a> {
     wanted: Wanted<'a>,
     /// How long the first frame of each operator that has been slow is waited for.
     waits: Mutex<BTreeMap<OperatorId, Duration>>,
-}
-
-impl Fetch for CarryDownload<'_> {
-    type Data = Vec<Vec<u8>>;
-    type Offer = ();
-
-    fn overlap(&self) -> Overlap {
-        Overlap::HedgedAfter(timing::RETRY)
-    }
-
-    fn pause(&self) -> Duration {
-        timing::HEDGE
-    }
-
-    /// Our own operator is the nearest, so it is asked first. Going on from there spreads the
-    /// readers over the others.
-    async fn choose(&self, _lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, ())> {
-        let process = &self.local.process;
-        let size = process.roster.committee().size();
-        for turn in 0..size {
-            let operator = OperatorId(((process.me.index() + turn) % size) as u8);
-            if !asked.contains(&operator) {
-                return Some((operator, ()));
-            }
-        }
-        None
-    }
-
-    async fn attempt(&self, _lap: u32, operator: OperatorId, (): ()) -> Option<Vec<Vec<u8>>> {
-        let shard = self.shard;
-        let carries = fetch_from(self, operator).await?;
-        if operator != self.local.process.me {
-            tracing::info!(path = "carry-from-peer", %shard, "read a carry from another operator");
-        }
-        Some(carries)
-    }
 }
 
 /// `None` unless the operator gives us the whole of the certified carry.
@@ -131,21 +102,17 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
     } = *download;
     let process = &local.process;
     let host = &process.host;
-    let address = process
-        .view()
-        .route(operator, local.deployment, shard.index)?
-        .to_owned();
-    let connecting = host.connect(
-        &address,
-        &process.key,
-        process.roster.key(operator)?,
-        CARRY_LIMITS,
-    );
-    let mut link = host.timeout(timing::STEP_TIMEOUT, connecting).await?.ok()?;
-    link.sender.send(codec::encode(&match section {
+    let greeting = match section {
         Section::State => Greeting::Carry(shard),
         Section::Resting => Greeting::Resting(shard),
-    }));
+    };
+    let calling = process.call_shard(
+        operator,
+        (local.deployment, shard.index),
+        CARRY_LIMITS,
+        greeting,
+    );
+    let mut link = calling.await?;
 
     let wait = *waits.lock().entry(operator).or_insert(timing::STEP_TIMEOUT);
     let Some(frame) = host.timeout(wait, link.receiver.recv()).await else {
@@ -181,6 +148,9 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
             return None;
         }
         found.extend(page.iter().filter(|it| wanted(it)).map(|it| it.to_vec()));
+    }
+    if operator != process.me {
+        tracing::info!(path = "carry-from-peer", %shard, "read a carry from another operator");
     }
     Some(found)
 }

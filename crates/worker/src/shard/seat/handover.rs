@@ -164,10 +164,10 @@ async fn offer_journals(
     index: u16,
     mark: DiskHistoryJournal,
 ) -> Result<(), Error> {
+    let greeting = Greeting::Bequest { deployment, index };
     loop {
-        let calling = call(&process, deployment, index);
-        let link = process.host.timeout(timing::STEP_TIMEOUT, calling).await;
-        if let Some(link) = link.flatten() {
+        let calling = process.call_shard(process.me, (deployment, index), SIBLING_LIMITS, greeting);
+        if let Some(link) = calling.await {
             let bequest = Bequest {
                 process: &process,
                 deployment,
@@ -183,26 +183,6 @@ async fn offer_journals(
         }
         process.host.sleep(PAUSE).await;
     }
-}
-
-async fn call(process: &Process, deployment: DeploymentId, index: u16) -> Option<Link> {
-    let new_owner = process
-        .view()
-        .route(process.me, deployment, index)?
-        .to_owned();
-    let link = process
-        .host
-        .connect(
-            &new_owner,
-            &process.key,
-            process.key.public(),
-            SIBLING_LIMITS,
-        )
-        .await
-        .ok()?;
-    link.sender
-        .send(Greeting::Bequest { deployment, index }.frame(&process.roster));
-    Some(link)
 }
 
 /// The old worker's side of one link.

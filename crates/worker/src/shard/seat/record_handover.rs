@@ -5,8 +5,8 @@ use crate::{
     process::Process,
     wire::{Greeting, SIBLING_LIMITS},
 };
-use bulkhead_host::{DiskError, Link};
-use bulkhead_primitives::{DeploymentId, codec};
+use bulkhead_host::DiskError;
+use bulkhead_primitives::DeploymentId;
 use bulkhead_protocol::timing;
 use bulkhead_records::{archive::shard_named, handover};
 use std::collections::BTreeSet;
@@ -15,9 +15,10 @@ use std::collections::BTreeSet;
 pub async fn offer(process: &Process, deployment: DeploymentId, index: u16) -> Result<(), Error> {
     let host = &process.host;
     let journals = journals_on_disk(process, deployment, index).await?;
+    let greeting = Greeting::Records { deployment, index };
     loop {
-        let calling = host.timeout(timing::STEP_TIMEOUT, call(process, deployment, index));
-        if let Some(link) = calling.await.flatten()
+        let calling = process.call_shard(process.me, (deployment, index), SIBLING_LIMITS, greeting);
+        if let Some(link) = calling.await
             && handover::answer(host, &process.budgets.spools, index, &journals, link)
                 .await?
                 .is_break()
@@ -44,24 +45,4 @@ async fn journals_on_disk(
         }
     }
     Ok(journals)
-}
-
-async fn call(process: &Process, deployment: DeploymentId, index: u16) -> Option<Link> {
-    let new_owner = process
-        .view()
-        .route(process.me, deployment, index)?
-        .to_owned();
-    let link = process
-        .host
-        .connect(
-            &new_owner,
-            &process.key,
-            process.key.public(),
-            SIBLING_LIMITS,
-        )
-        .await
-        .ok()?;
-    link.sender
-        .send(codec::encode(&Greeting::Records { deployment, index }));
-    Some(link)
 }

@@ -18,7 +18,7 @@ use crate::{
     wire::{CARRY_LIMITS, Greeting, RescueRequest},
 };
 use bulkhead_host::{
-    DiskError, Fetch, Fetcher, Latest, Link, Overlap, Spool, Spooled, TokenBucket,
+    DiskError, Fetcher, InOrder, Latest, Link, Overlap, Spool, Spooled, TokenBucket,
 };
 use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::{Digest, OperatorId, Shard, Window, codec};
@@ -29,7 +29,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     future::pending,
     sync::Arc,
-    time::Duration,
 };
 use tokio::sync::Semaphore;
 
@@ -53,12 +52,17 @@ pub async fn fetch(local: &LocalShard, intake: Shard, spool: &Spool) -> Vec<Spoo
         local,
         intake,
         spool,
-        sources,
         count: digests.len(),
         missing: Mutex::new(digests.into_iter().collect()),
         pages: Mutex::default(),
     };
-    Fetcher::new(&local.process.host, &download).run().await
+    let fetch = InOrder {
+        sources,
+        overlap: Overlap::HedgedAfter(timing::HEDGE),
+        pause: timing::HEDGE,
+        attempt: |_, source| download.draw_on(source),
+    };
+    Fetcher::new(&local.process.host, &fetch).run().await
 }
 
 async fn ask(
@@ -67,19 +71,16 @@ async fn ask(
     intake: Shard,
     request: RescueRequest,
 ) -> Option<Link> {
-    let process = &local.process;
-    let host = &process.host;
-    let view = process.view();
-    let address = view.route(operator, local.deployment, intake.index)?;
-    let peer = process.roster.key(operator)?;
-    let connecting = host.connect(address, &process.key, peer, CARRY_LIMITS);
-    let link = host.timeout(timing::STEP_TIMEOUT, connecting).await?.ok()?;
-    link.sender.send(codec::encode(&Greeting::Rescue {
+    let greeting = Greeting::Rescue {
         intake,
         clearing: local.index,
         request,
-    }));
-    Some(link)
+    };
+    let shard = (local.deployment, intake.index);
+    let calling = local
+        .process
+        .call_shard(operator, shard, CARRY_LIMITS, greeting);
+    calling.await
 }
 
 /// The digests that t + 1 operators give, and the operators to ask for the pages: first those, the
@@ -130,31 +131,15 @@ struct Download<'a> {
     local: &'a LocalShard,
     intake: Shard,
     spool: &'a Spool,
-    sources: Vec<OperatorId>,
     count: usize,
     /// All attempts work on these together. No two pages are equal, since sheets are numbered.
     missing: Mutex<BTreeSet<Digest>>,
     pages: Mutex<Vec<Spooled>>,
 }
 
-impl Fetch for Download<'_> {
-    type Data = Vec<Spooled>;
-    type Offer = ();
-
-    fn overlap(&self) -> Overlap {
-        Overlap::HedgedAfter(timing::HEDGE)
-    }
-
-    fn pause(&self) -> Duration {
-        timing::HEDGE
-    }
-
-    async fn choose(&self, _lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, ())> {
-        let source = self.sources.iter().find(|it| !asked.contains(it))?;
-        Some((*source, ()))
-    }
-
-    async fn attempt(&self, _lap: u32, source: OperatorId, (): ()) -> Option<Vec<Spooled>> {
+impl Download<'_> {
+    /// `None` if pages are still missing afterwards.
+    async fn draw_on(&self, source: OperatorId) -> Option<Vec<Spooled>> {
         let host = &self.local.process.host;
         let mut link = ask(self.local, source, self.intake, RescueRequest::Pages).await?;
         // A cheater gets no more frames than an honest source needs.
