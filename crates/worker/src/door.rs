@@ -5,7 +5,7 @@
 //! interval that any driver asks for. Beats are on the wall clock, so all operators cut the same
 //! batches, and one sighting of each peer covers a whole batch. A wrong clock costs only that saving.
 //!
-//! A link that has brought a sheet or fallen silent is lent to the door by its task (`gateway::bidder`). What comes on it then
+//! A link that has brought a sheet or fallen silent is lent to the door by its task (`gateway::requests`). What comes on it then
 //! waits in the kernel until the beat. The door gives the link back with the first request that is not
 //! small and quick, or that its party must wait for. So a conversation waits for one beat at most, and
 //! a flood takes no more than [`LINK_BYTES_A_BEAT`] of the door's time.
@@ -13,9 +13,13 @@
 //! There is no beat while a driver asks for none, as in the last second, or while only one party sends
 //! sheets, who may be waiting for each receipt. The door then wakes at the first packet.
 //!
-//! A sheet is in time if the door has read it before the close. So near a close all that can wait gives way while
-//! the door [is behind](Door::is_behind). After the close it [sweeps](Door::sweep) its links once more, for what
-//! the kernel shows to have come in time.
+//! A sheet is in time if it has reached the machine before the close, whenever it is read. The host
+//! [times the arrivals](bulkhead_host::Host::time_arrivals) around a close, and after it the door
+//! [sweeps](Door::sweep) all links for what has come in time.
+
+mod sweep;
+
+pub use sweep::Progress;
 
 use crate::account::{Account, Room};
 use bulkhead_host::{Host, LinkSet, Member, Receiver, Sender};
@@ -25,6 +29,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, mem, sync::Arc, task::Poll, time::Duration};
+use sweep::Sweeps;
 use tokio::sync::{Notify, oneshot};
 
 /// The least time from one batch to the next.
@@ -53,6 +58,20 @@ pub struct Submission {
     pub room: Room,
 }
 
+/// The incoming half of a bidder's link, while its task has it.
+pub struct Requests {
+    pub receiver: Receiver,
+    pub progress: Progress,
+}
+
+/// What the door gives back: the link, with the frame that it has read and not served.
+pub type Returned = (Requests, Option<Bytes>);
+
+/// The clock is read after the age, so a process that stands still between the two makes a sheet no earlier.
+pub fn arrival(host: &Host, least_age: Duration) -> Instant {
+    host.now() - least_age
+}
+
 pub fn weight_bytes(sheets: &[Sheet]) -> u64 {
     sheets.iter().map(Sheet::weight_bytes).sum()
 }
@@ -77,14 +96,13 @@ pub struct Door {
     tray: Mutex<Tray>,
     /// Has the loop think again about when to read.
     bell: Notify,
-    /// Has it read at once, even if it has just done so.
-    sweep_bell: Notify,
+    sweeps: Arc<Sweeps>,
 }
 
 /// What waits for the next batch.
 #[derive(Default)]
 struct Tray {
-    links: Vec<(Receiver, Loan)>,
+    links: Vec<(Requests, Loan)>,
     submissions: BTreeMap<Shard, Vec<Submission>>,
     sheets: usize,
     weight_bytes: u64,
@@ -100,14 +118,12 @@ struct Tray {
     /// When a link last brought anything at all.
     last_heard: Instant,
     behind_until: Instant,
-    /// Who waits for the next pass over the links to end.
-    sweeps: Vec<oneshot::Sender<()>>,
 }
 
 struct Loan {
     account: Arc<Account>,
     sender: Sender,
-    back: oneshot::Sender<(Receiver, Option<Bytes>)>,
+    back: oneshot::Sender<Returned>,
 }
 
 /// A driver's wish for a beat, which lasts until it is dropped.
@@ -160,15 +176,22 @@ impl Door {
         now < self.tray.lock().behind_until
     }
 
-    /// Ends once the drivers have all that had been let in, and what was waiting in the door's sockets.
+    /// Ends once the drivers have all sheets that had reached this machine by now.
     ///
     /// It begins with the call. A pass that came between a close and its sweep would take what it finds for late.
-    pub fn sweep(&self) -> impl Future<Output = ()> + use<> {
-        let (done, swept) = oneshot::channel();
-        self.tray.lock().sweeps.push(done);
-        self.bell.notify_one();
-        self.sweep_bell.notify_one();
-        swept.map(drop)
+    pub fn sweep(&self, now: Instant) -> impl Future<Output = ()> + use<> {
+        self.sweeps.begin(now).map(drop)
+    }
+
+    /// For a link that is new.
+    pub fn requests_of(&self, receiver: Receiver, now: Instant) -> Requests {
+        let progress = self.sweeps.follow(now);
+        Requests { receiver, progress }
+    }
+
+    /// Whether a sweep is kept waiting until the next pass.
+    fn is_pass_awaited(&self) -> bool {
+        self.sweeps.want_pass() || self.tray.lock().has_awaited_link()
     }
 
     fn note_pass(&self, began: Instant, now: Instant) {
@@ -177,14 +200,13 @@ impl Door {
         }
     }
 
-    /// Has the door serve a link for as long as it can. Gives the receiver back, with the frame that the
-    /// door has read and not served, if any.
+    /// Has the door serve a link for as long as it can.
     pub async fn lend(
         &self,
-        receiver: Receiver,
+        requests: Requests,
         sender: &Sender,
         account: &Arc<Account>,
-    ) -> Option<(Receiver, Option<Bytes>)> {
+    ) -> Option<Returned> {
         let (back, returned) = oneshot::channel();
         let loan = Loan {
             account: account.clone(),
@@ -193,10 +215,12 @@ impl Door {
         };
         {
             let mut tray = self.tray.lock();
-            tray.links.push((receiver, loan));
-            if tray.is_watched {
+            if requests.progress.is_awaited() {
+                self.sweeps.bell.notify_one();
+            } else if tray.is_watched {
                 self.bell.notify_one();
             }
+            tray.links.push((requests, loan));
         }
         let mut closing = CloseOnDrop(Some(sender));
         let returned = returned.await.ok();
@@ -208,9 +232,12 @@ impl Door {
 impl Tray {
     fn is_full(&self) -> bool {
         self.is_wanted_empty
-            || !self.sweeps.is_empty()
             || self.sheets >= TRAY_SHEETS_MAX
             || self.weight_bytes >= TRAY_BYTES_MAX
+    }
+
+    fn has_awaited_link(&self) -> bool {
+        self.links.iter().any(|(it, _)| it.progress.is_awaited())
     }
 
     fn is_empty(&self) -> bool {
@@ -258,25 +285,31 @@ pub async fn run<C: Clerk>(
     loop {
         until_batch_is_due(door, host, &mut links).await;
         let began = host.now();
-        let (lent, sweeps) = {
+        let is_sweep = door.sweeps.begin_pass();
+        let lent = {
             let mut tray = door.tray.lock();
             tray.is_watched = false;
-            (mem::take(&mut tray.links), mem::take(&mut tray.sweeps))
+            mem::take(&mut tray.links)
         };
-        for (receiver, loan) in lent {
-            links.insert(receiver, loan);
+        // A sweep ends only after a pass, which reads these too. So their progress can go.
+        for (requests, loan) in lent {
+            links.insert(requests.receiver, loan);
         }
-        let quick = clerk(!sweeps.is_empty());
+        let quick = clerk(is_sweep);
         read_links(door, host, &mut links, quick, &mut slice_bytes).await;
+        let swept = door.sweeps.end_pass();
         let has_sheets = hand_over(door, &take);
-        for done in sweeps {
-            done.send(()).ok();
+        for sweep in swept {
+            sweep.finish();
         }
         if has_sheets && door.tray.lock().interval(began).is_none() {
-            tokio::select! {
-                biased;
-                () = host.sleep_until(began + GATHERING) => {}
-                () = door.sweep_bell.notified() => {}
+            let mut gathering = host.sleep_until(began + GATHERING);
+            while !door.is_pass_awaited() {
+                tokio::select! {
+                    biased;
+                    () = &mut gathering => break,
+                    () = door.sweeps.bell.notified() => {}
+                }
             }
         }
     }
@@ -285,10 +318,10 @@ pub async fn run<C: Clerk>(
 async fn until_batch_is_due(door: &Door, host: &Host, links: &mut LinkSet<Loan>) {
     // It only comes nearer, so a clock that is set back delays no batch.
     let mut beat = Instant::NEVER;
-    if door.tray.lock().is_full() {
+    if door.is_pass_awaited() || door.tray.lock().is_full() {
         host.yield_now().await;
     }
-    loop {
+    while !door.is_pass_awaited() {
         let now = host.now();
         let is_watched = {
             let mut tray = door.tray.lock();
@@ -306,6 +339,7 @@ async fn until_batch_is_due(door: &Door, host: &Host, links: &mut LinkSet<Loan>)
             () = host.sleep_until(beat) => return,
             () = links.until_ready(), if is_watched => return,
             () = door.bell.notified() => {}
+            () = door.sweeps.bell.notified() => {}
         }
     }
 }
@@ -330,7 +364,13 @@ async fn read_links(
         if let Poll::Ready(unserved) = read_link(link, &mut quick, &mut link_bytes)
             && let Some((receiver, loan)) = links.remove(slot)
         {
-            loan.back.send((receiver, unserved)).ok();
+            let served_until = match unserved {
+                Some(_) => arrival(host, receiver.least_age()),
+                None => began,
+            };
+            let progress = door.sweeps.follow(served_until);
+            let requests = Requests { receiver, progress };
+            loan.back.send((requests, unserved)).ok();
         }
         *slice_bytes += FRAME_BYTES + link_bytes;
         if *slice_bytes >= SLICE_BYTES {

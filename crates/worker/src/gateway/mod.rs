@@ -16,6 +16,7 @@ mod log;
 mod networks;
 mod registry;
 mod relay;
+mod requests;
 mod selections;
 mod subscription;
 mod watches;

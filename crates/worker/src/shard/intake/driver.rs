@@ -35,12 +35,13 @@ use bulkhead_host::{
 use bulkhead_intake::{
     Arrival, Commit, CommitInterval, Effect, Estate, Intake, IntakeContext, Lane, Start,
 };
-use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Window, codec};
+use bulkhead_primitives::{Instant, OperatorId, Party, Shard, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::Reply,
     feed::Report,
     ledger::Entry,
     sheet::{Refusal, Sheet, SheetId},
+    timing,
     view::FeedState,
 };
 use bulkhead_records::{archive::intake_journal, record::page_of};
@@ -65,8 +66,8 @@ const BATCH_SHEETS_MIN: usize = 128;
 const VERIFY_SHEETS_MIN: usize = 8;
 /// For so long before the close, no signature is verified while sheets wait to be read or taken.
 const LAST_DASH: Duration = Duration::from_secs(3);
-/// For so long before it, a starved worker takes no sheet while others wait to be read.
-const LAST_READING: Duration = Duration::from_millis(1500);
+/// For so long before and after it, the host times the arrivals.
+const TIMED_SPAN: Duration = Duration::from_secs(1);
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
@@ -209,6 +210,7 @@ struct IntakeDriver {
     are_answers_waiting: bool,
     batch_size: BatchSize,
     verify_size: BatchSize,
+    timed_close: Time,
     drain: Drain,
     crowded_until: Instant,
     stopwatch: Stopwatch,
@@ -238,6 +240,7 @@ pub async fn run(
     let mut beat = door.wish(pace.interval());
     let mut tick = Tick::next(&process.host, pace);
     loop {
+        driver.time_arrivals();
         driver.drain();
         journal_state = match journal_state {
             JournalState::Idle(journal) if driver.finished && driver.backlog.is_empty() => {
@@ -266,7 +269,7 @@ pub async fn run(
         // A sheet that has been read can wait. A bidder that appeals has yet to send one.
         driver.are_answers_waiting = has_backlog(Lane::Appeals);
         let is_behind = driver.are_answers_waiting || has_backlog(Lane::Sheets);
-        if !is_behind && !driver.is_batch_queued && driver.has_time_to_take() {
+        if !is_behind && !driver.is_batch_queued && !driver.backlog.is_empty() {
             driver.is_batch_queued = true;
             events.push(IntakeEvent::Batch);
         }
@@ -353,6 +356,7 @@ impl IntakeDriver {
             are_answers_waiting: false,
             batch_size: BatchSize::at_least(BATCH_SHEETS_MIN),
             verify_size: BatchSize::at_least(VERIFY_SHEETS_MIN),
+            timed_close: Time::NEVER,
             drain: Drain::Idle,
             crowded_until: Instant::LONG_AGO,
             stopwatch: Stopwatch::default(),
@@ -403,6 +407,18 @@ impl IntakeDriver {
         pace.interval().max(fitting.unwrap_or_default())
     }
 
+    /// It is asked for early, since we may be far behind by the close.
+    fn time_arrivals(&mut self) {
+        let window = self.live.window;
+        let close = self.view.deployment(window.deployment).close_of(window);
+        let left = self.time_left();
+        if close != self.timed_close && left <= timing::NEAR_CLOSE {
+            self.timed_close = close;
+            let span = left.saturating_sub(TIMED_SPAN)..left + TIMED_SPAN;
+            self.local.process.host.time_arrivals(span);
+        }
+    }
+
     fn drain(&mut self) {
         let process = &self.local.process;
         if matches!(self.drain, Drain::Until(..)) {
@@ -419,31 +435,16 @@ impl IntakeDriver {
             self.drain = Drain::Idle;
         }
         if matches!(self.drain, Drain::Idle) && self.intake.awaits_offers() {
-            let marker = IntakeEvent::HandedOver(process.host.now());
+            let now = process.host.now();
+            let marker = IntakeEvent::HandedOver(now);
             let queue = self.live.queue.clone();
-            let swept = self.live.role.door.sweep();
+            let swept = self.live.role.door.sweep(now);
             let _sweeping = process.host.spawn(async move {
                 swept.await;
                 queue.send(marker);
             });
             self.drain = Drain::Begun { _sweeping };
         }
-    }
-
-    /// A sheet is in time only once it has been read. So if cores are short, the door has them all at the end.
-    fn has_time_to_take(&self) -> bool {
-        if self.backlog.is_empty() {
-            return false;
-        }
-        let process = &self.local.process;
-        let now = process.host.now();
-        let is_starved = self.lag_meter.as_ref().is_some_and(|it| it.is_starved(now));
-        let is_reading_last = match self.drain {
-            Drain::Idle => (Duration::from_micros(1)..LAST_READING).contains(&self.time_left()),
-            Drain::Begun { .. } => true,
-            Drain::Until(..) => false,
-        };
-        !(is_starved && is_reading_last && self.live.role.door.is_behind(now))
     }
 
     fn time_left(&self) -> Duration {
