@@ -5,6 +5,8 @@
 
 pub mod carry_transfer;
 mod demand;
+mod inflow;
+mod keys_ahead;
 pub mod live_window;
 mod loads;
 pub mod output_keys;
@@ -22,11 +24,12 @@ use crate::{
     shard::{
         attempts::Effort,
         clearing::{
+            keys_ahead::derive_ahead,
             live_window::LiveWindow,
             loads::Inherited,
-            output_keys::{OutputKeys, ahead::derive_ahead},
+            output_keys::OutputKeys,
             pace::FINAL_STRETCH,
-            shuffle::{Page, inflow},
+            shuffle::Page,
             streams::{LeftOver, Part, busy_streams, run_stream},
             table::{AgreedTable, SampleRequest, Table, UnresolvedBatch},
         },

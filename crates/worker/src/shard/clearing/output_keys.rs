@@ -1,10 +1,8 @@
 //! This operator's part of each party's [`output_keys`], for one deployment and epoch.
 //!
 //! A party's take half a millisecond to derive. So those of a window's likely recipients are derived
-//! [`ahead`] of its close, and only any others when they are needed. The windows share them, and
+//! [ahead](super::keys_ahead) of its close, and only any others when they are needed. The windows share them, and
 //! they go with the epoch's last window, before its seeds do.
-
-pub mod ahead;
 
 use crate::wire::PassedKeys;
 use bulkhead_mpc_core::{
@@ -23,7 +21,7 @@ use std::{
 type Reader = (Party, PublicKey);
 
 pub struct OutputKeys {
-    seeds: Arc<Seeds>,
+    pub(super) seeds: Arc<Seeds>,
     /// Made with the first keys, and so on a heavy thread.
     pairs: OnceLock<output_keys::KeyPairs>,
     deployment: DeploymentId,
@@ -113,11 +111,11 @@ impl OutputKeys {
         }
     }
 
-    fn knows(&self, reader: &Reader) -> bool {
+    pub(super) fn knows(&self, reader: &Reader) -> bool {
         self.by_reader.lock().contains_key(reader)
     }
 
-    fn of(&self, reader: &Reader) -> Option<HeldOutputKeys> {
+    pub(super) fn of(&self, reader: &Reader) -> Option<HeldOutputKeys> {
         if let Some(keys) = self.by_reader.lock().get(reader) {
             return keys.clone();
         }

@@ -4,7 +4,7 @@
 //! | module | side | does |
 //! | --- | --- | --- |
 //! | `outbox` | intake | cuts sheets into fragments as they come, and streams those to the siblings |
-//! | `inflow` | clearing | takes each intake shard's stream, up to its manifest |
+//! | [`inflow`](super::inflow) | clearing | takes each intake shard's stream, up to its manifest |
 //! | `rescue` | both | gets the fragments from other operators, if a manifest does not come |
 //!
 //! Streams begin long before the close, so that the clearing can make shares and triples ahead of
@@ -13,7 +13,6 @@
 //! Each connection gets a stream from its start. Nothing is acknowledged: a reader that still lacks
 //! something when the window is agreed asks for the stream again, from its first missing page.
 
-pub mod inflow;
 pub mod outbox;
 pub mod rescue;
 

@@ -6,14 +6,14 @@
 //! nothing.
 
 use super::{
-    Page,
-    outbox::{Next, Reader},
-    rescue,
+    live_window::LiveWindow,
+    shuffle::{
+        Page,
+        outbox::{Next, Reader},
+        rescue,
+    },
 };
-use crate::{
-    shard::clearing::live_window::LiveWindow,
-    wire::{Greeting, Manifest, SIBLING_LIMITS, StreamId, Streamed},
-};
+use crate::wire::{Greeting, Manifest, SIBLING_LIMITS, StreamId, Streamed};
 use bulkhead_host::{Dial, Event, Spool};
 use bulkhead_primitives::{Shard, codec};
 use bulkhead_protocol::{

@@ -6,9 +6,9 @@
 //!
 //! Any of this may be lost or come late. The clearing then derives what it lacks.
 
-use super::OutputKeys;
+use super::{live_window::LiveWindow, output_keys::OutputKeys};
 use crate::{
-    shard::{clearing::live_window::LiveWindow, mailbox::Lifecycle},
+    shard::mailbox::Lifecycle,
     wire::{PassedKeys, SiblingMessage},
 };
 use bulkhead_primitives::Party;
