@@ -48,22 +48,21 @@ impl Backfill {
     /// Some of the next lots, checked, each with where the log stands after it. Empty, after a pause,
     /// if no peer gives any. The peers take turns, so a cheater gains nothing by giving little.
     pub async fn lots_after(&mut self, start: &Position) -> Vec<(Final, Position)> {
-        let host = &self.host;
-        let attempt = async |peer| {
-            let asked = host.now();
-            let mut lots = Vec::new();
-            self.take_from(peer, start, &mut lots).await;
-            (!lots.is_empty()).then(|| (peer, lots, host.now().since(asked)))
-        };
+        let this = &*self;
         let fetch = InOrder {
             sources: self.turns.clone(),
             overlap: Overlap::OneAtATime,
             pause: PATIENCE_MIN,
-            attempt: |_, peer| attempt(peer),
+            attempt: |_, peer| async move {
+                let asked = this.host.now();
+                let mut lots = Vec::new();
+                this.take_from(peer, start, &mut lots).await;
+                (!lots.is_empty()).then(|| (peer, lots, this.host.now().since(asked)))
+            },
         };
-        let fetched = Fetcher::new(host, &fetch).run_lap(1).await;
+        let fetched = Fetcher::new(&self.host, &fetch).run_lap(1).await;
         let Some((peer, lots, took)) = fetched else {
-            host.sleep(PATIENCE_MIN).await;
+            self.host.sleep(PATIENCE_MIN).await;
             self.patience = PATIENCE_MAX.min(2 * self.patience);
             return Vec::new();
         };

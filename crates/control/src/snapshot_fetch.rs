@@ -37,8 +37,13 @@ impl ImageFetch {
         let host = &context.host;
         let download = Arc::new(Latest::new(Download::new(id)));
         let peers = context.peers().collect();
-        let asking = keep_asking(host.clone(), endpoint.mesh(), peers, download.clone());
-        let _asking = host.spawn(asking);
+        let asker = Asker {
+            host: host.clone(),
+            mesh: endpoint.mesh(),
+            download: download.clone(),
+            patience: Mutex::new(PATIENCE_MIN),
+        };
+        let _asking = host.spawn(asker.keep_asking(peers));
         Self { download, _asking }
     }
 
@@ -54,34 +59,40 @@ impl ImageFetch {
     }
 }
 
-/// A peer has its turn for as long as the pieces come in time.
-async fn keep_asking(
+struct Asker {
     host: Host,
     mesh: Mesh,
-    peers: Vec<OperatorId>,
     download: Arc<Latest<Download>>,
-) {
-    let question = |download: &Download| (download.id().digest, download.wanted());
-    let patience = Mutex::new(PATIENCE_MIN);
-    let draw_on = async |peer| loop {
-        let (image, number) = download.read(question);
-        let want = ControlMessage::WantPiece { image, number };
-        mesh.send(peer, codec::encode(&want));
-        let wait = *patience.lock();
-        let has_come = download.until(|it| question(it) != (image, number));
-        if host.timeout(wait, has_come).await.is_none() {
-            *patience.lock() = PATIENCE_MAX.min(2 * wait);
-            return None;
+    patience: Mutex<Duration>,
+}
+
+impl Asker {
+    async fn keep_asking(self, peers: Vec<OperatorId>) {
+        let fetch = InOrder {
+            sources: peers,
+            overlap: Overlap::OneAtATime,
+            pause: Duration::ZERO,
+            attempt: |_, peer| self.draw_on(peer),
+        };
+        Fetcher::new(&self.host, &fetch).run().await
+    }
+
+    /// A peer has its turn for as long as the pieces come in time.
+    async fn draw_on(&self, peer: OperatorId) -> Option<()> {
+        let question = |download: &Download| (download.id().digest, download.wanted());
+        loop {
+            let (image, number) = self.download.read(question);
+            let want = ControlMessage::WantPiece { image, number };
+            self.mesh.send(peer, codec::encode(&want));
+            let patience = *self.patience.lock();
+            let has_come = self.download.until(|it| question(it) != (image, number));
+            if self.host.timeout(patience, has_come).await.is_none() {
+                *self.patience.lock() = PATIENCE_MAX.min(2 * patience);
+                return None;
+            }
+            *self.patience.lock() = PATIENCE_MIN;
         }
-        *patience.lock() = PATIENCE_MIN;
-    };
-    let fetch = InOrder {
-        sources: peers,
-        overlap: Overlap::OneAtATime,
-        pause: Duration::ZERO,
-        attempt: |_, peer| draw_on(peer),
-    };
-    Fetcher::new(&host, &fetch).run().await
+    }
 }
 
 /// The image that the genesis names, from the disk or else from the peers. Every node keeps it,

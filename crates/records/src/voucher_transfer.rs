@@ -150,22 +150,24 @@ async fn from_peers(records: &Records, window: Window) -> Option<Vec<VoucherPage
 async fn page_from_peers(records: &Records, window: Window, number: u32) -> Option<VoucherPage> {
     let committee = records.roster.committee();
     let lacking = &Mutex::new(BTreeSet::new());
+    // The first to be checked is most likely true, so the others wait.
+    let checking = &tokio::sync::Mutex::new(());
     let fetch = InOrder {
         sources: committee.peers(records.me).collect(),
         overlap: Overlap::AllAtOnce,
-        // Each peer that may have the page is waited for, which is pause enough.
-        pause: Duration::ZERO,
+        pause: timing::RETRY,
         attempt: |lap: u32, peer| async move {
             if lacking.lock().contains(&peer) {
                 return None;
             }
             let patience = timing::RESEND_MAX.min(timing::HEDGE * 2u32.saturating_pow(lap - 1));
             let asking = page_from(records, peer, window, number);
-            let page = records.host.timeout(patience, asking).await?;
-            if page.is_none() {
+            let Some(page) = records.host.timeout(patience, asking).await? else {
                 lacking.lock().insert(peer);
-            }
-            page
+                return None;
+            };
+            let _turn = checking.lock().await;
+            verified(records, window, number, page).await
         },
     };
     let is_hopeless = || {
@@ -179,7 +181,7 @@ async fn page_from_peers(records: &Records, window: Window, number: u32) -> Opti
         .await
 }
 
-/// `None` if the peer says that it lacks the page. A false page counts as silence.
+/// `None` if the peer says that it lacks the page. Late answers to other questions are skipped.
 async fn page_from(
     records: &Records,
     peer: OperatorId,
@@ -190,10 +192,8 @@ async fn page_from(
     records.tell(peer, RecordMessage::WantVoucherPage(window, number));
     loop {
         let (about, page) = answers.next().await;
-        if about == window
-            && let Some(page) = verified(records, window, number, page?).await
-        {
-            return Some(page);
+        if about == window && page.as_ref().is_none_or(|it| it.number == number) {
+            return page;
         }
     }
 }

@@ -260,10 +260,8 @@ impl ControlNode {
                 fetch.switch_to(image);
             }
             None => {
-                *fetching = Some((
-                    summary,
-                    ImageFetch::begin(image, &self.context, &self.endpoint),
-                ))
+                let fetch = ImageFetch::begin(image, &self.context, &self.endpoint);
+                *fetching = Some((summary, fetch));
             }
         }
         Ok(())
