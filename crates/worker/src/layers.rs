@@ -10,9 +10,6 @@ type Module = Vec<String>;
 /// Each user, with a module that it names.
 type Uses = BTreeSet<(Module, Module)>;
 
-/// Its files are the duties of one struct, so they count as one module.
-const GATEWAY: &str = "gateway";
-
 /// Each module's code, without comments and tests.
 fn read_folder(folder: &Path, parent: &Module, sources: &mut BTreeMap<Module, String>) {
     for entry in folder.read_dir().unwrap() {
@@ -82,8 +79,8 @@ fn among_siblings((mut user, mut used): (Module, Module)) -> Option<(Module, Mod
     let shared = user.iter().zip(&used).take_while(|(a, b)| a == b).count();
     user.truncate(shared + 1);
     used.truncate(shared + 1);
-    let is_within_gateway = shared > 0 && user[0] == GATEWAY;
-    (user != used && !is_within_gateway).then_some((user, used))
+
+    (user != used).then_some((user, used))
 }
 
 fn describe(uses: &Uses) -> String {

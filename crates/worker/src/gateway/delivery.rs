@@ -8,14 +8,16 @@
 //! Any of this may be lost. The bidder then asks again, and so does its gateway.
 
 use super::{
-    Gateway,
-    subscription::HeldCalendars,
+    accounts::Accounts,
+    calendars::HeldCalendars,
+    siblings::Siblings,
     watches::{Replies, Watches, Wish},
 };
 use crate::{
     account::Account,
     precedence::Claim,
     wire::{Relayed, ShardReport, SiblingMessage, Watch},
+    worker::Worker,
 };
 use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
@@ -27,7 +29,7 @@ use bulkhead_protocol::{
 };
 use bulkhead_records::askers;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use tokio::sync::Notify;
 
 /// How many watches, and auctions that they name, go into one frame.
@@ -38,8 +40,10 @@ const SHARD_WATCH_BYTES: usize = 32;
 /// So many answers are written by one heavy task, in about a millisecond.
 const ANSWERS_A_TASK: usize = 64;
 
-#[derive(Default)]
 pub struct Delivery {
+    worker: Arc<Worker>,
+    accounts: Arc<Accounts>,
+    pub siblings: Arc<Siblings>,
     watches: Mutex<Watches>,
     asked: Notify,
     reported: Notify,
@@ -48,15 +52,15 @@ pub struct Delivery {
 
 /// A gateway, as a shard server on this worker reaches it.
 pub struct Subscriber {
-    own_gateway: Arc<Gateway>,
+    delivery: Arc<Delivery>,
     /// `None` for this worker's own.
     link: Option<Sender>,
 }
 
 impl Subscriber {
-    pub(super) fn shared(own_gateway: &Arc<Gateway>, link: Option<Sender>) -> askers::Subscriber {
+    pub(super) fn shared(delivery: &Arc<Delivery>, link: Option<Sender>) -> askers::Subscriber {
         Arc::new(Self {
-            own_gateway: own_gateway.clone(),
+            delivery: delivery.clone(),
             link,
         })
     }
@@ -64,7 +68,7 @@ impl Subscriber {
     fn tell(&self, message: SiblingMessage) {
         match &self.link {
             Some(link) => drop(link.send(codec::encode(&message))),
-            None => self.own_gateway.hear_shard(message),
+            None => self.delivery.hear_shard(message),
         }
     }
 }
@@ -79,7 +83,7 @@ impl askers::Gateway for Subscriber {
     }
 
     fn account(&self, deployment: DeploymentId, party: Party) -> Arc<dyn askers::Account> {
-        self.own_gateway.account(deployment, party)
+        self.delivery.accounts.get(deployment, party)
     }
 
     fn link(&self) -> Option<&Sender> {
@@ -87,7 +91,27 @@ impl askers::Gateway for Subscriber {
     }
 }
 
-impl Gateway {
+impl Delivery {
+    pub fn new(worker: Arc<Worker>, accounts: Arc<Accounts>) -> Arc<Self> {
+        Arc::new_cyclic(|delivery: &Weak<Self>| {
+            let delivery = delivery.clone();
+            let hear = move |message| {
+                if let Some(delivery) = delivery.upgrade() {
+                    delivery.hear_shard(message);
+                }
+            };
+            Self {
+                siblings: Arc::new(Siblings::new(worker.clone(), hear)),
+                worker,
+                accounts,
+                watches: Mutex::default(),
+                asked: Notify::new(),
+                reported: Notify::new(),
+                calendars: HeldCalendars::default(),
+            }
+        })
+    }
+
     pub(super) fn watch(
         &self,
         account: &Account,
@@ -121,27 +145,27 @@ impl Gateway {
             packing,
         };
         let claim = self.worker.precedence.claim(window);
-        let watches = &self.delivery.watches;
+        let watches = &self.watches;
         watches
             .lock()
             .add(window, account.party, wish, shards, claim);
-        self.delivery.asked.notify_one();
+        self.asked.notify_one();
     }
 
     /// Takes what a shard sends back, from this worker or from a sibling.
-    pub(super) fn hear_shard(self: &Arc<Self>, message: SiblingMessage) {
-        let watches = &self.delivery.watches;
+    fn hear_shard(self: &Arc<Self>, message: SiblingMessage) {
+        let watches = &self.watches;
         let mut claim = None;
         let replies = match message {
             SiblingMessage::Relayed(Relayed {
                 deployment,
                 party,
                 frame,
-            }) => return self.account(deployment, party).relay(&frame),
+            }) => return self.accounts.get(deployment, party).relay(&frame),
             SiblingMessage::Report(report) => {
                 claim = Some(self.worker.precedence.claim(report.head.statement.window));
                 let replies = watches.lock().hear(report, self.worker.host.now());
-                self.delivery.reported.notify_one();
+                self.reported.notify_one();
                 replies
             }
             SiblingMessage::Certified(head) => watches.lock().certify(head),
@@ -157,17 +181,17 @@ impl Gateway {
         // These stay in order, since a certificate must follow its answer.
         let has_proofs = |(_, _, reply): &mut (_, _, Reply)| !matches!(reply, Reply::Extracts(_));
         for (deployment, party, reply) in replies.extract_if(.., has_proofs) {
-            let account = self.account(deployment, party);
+            let account = self.accounts.get(deployment, party);
             account.relay(&codec::encode(&reply));
         }
         // The write is most of what an answer costs, so all cores share those, and no link's task is woken.
         let mut replies = replies.into_iter();
         while replies.len() > ANSWERS_A_TASK {
             let some: Replies = replies.by_ref().take(ANSWERS_A_TASK).collect();
-            let gateway = self.clone();
+            let delivery = self.clone();
             let claim = claim.clone();
             let write = move || {
-                gateway.write_extracts(some);
+                delivery.write_extracts(some);
                 drop(claim);
             };
             self.worker.host.compute(write).detach();
@@ -177,16 +201,14 @@ impl Gateway {
 
     fn write_extracts(&self, replies: Replies) {
         for (deployment, party, reply) in replies {
-            let account = self.account(deployment, party);
-            self.delivery
-                .calendars
-                .send_with(&account, codec::encode(&reply));
+            let account = self.accounts.get(deployment, party);
+            self.calendars.send_with(&account, codec::encode(&reply));
         }
     }
 
     /// Whether there were any watches to send.
     fn send_watches(self: &Arc<Self>, view: &FeedState) -> bool {
-        let watches = &self.delivery.watches;
+        let watches = &self.watches;
         let mut due: Vec<Window> = watches.lock().unsent_windows().collect();
         // Without our control node we cannot tell what is agreed, but our siblings may go on.
         if self.worker.is_fed() {
@@ -199,7 +221,7 @@ impl Gateway {
                 Some(routing) => Some(routing.clearing_shard(auction).map_or(0, |it| it.index())),
                 None => Some(sharding.clearing_shard(auction)?.index()),
             };
-            let has_left = |party| self.account(window.deployment, party).direct_links() == 0;
+            let has_left = |party| self.accounts.get(window.deployment, party).direct_links() == 0;
             watches.lock().drop_departed(window, has_left);
             let by_shard = watches
                 .lock()
@@ -222,7 +244,47 @@ impl Gateway {
                 .subscribe(shard.window, &Subscriber::shared(self, None), watches);
         } else {
             let message = SiblingMessage::Subscribe(shard, watches);
-            self.tell_sibling(deployment, shard.index, &message);
+            self.siblings.tell(deployment, shard.index, &message);
+        }
+    }
+
+    /// Tells the shards of the watches on each window that is agreed.
+    pub(super) async fn subscribe(self: Arc<Self>) {
+        let worker = &self.worker;
+        loop {
+            let view = worker.view();
+            if self.send_watches(&view) {
+                // No further frame would leave sooner, and late watches gather meanwhile.
+                worker.host.sleep(self.siblings.spacing()).await;
+            }
+            tokio::select! {
+                biased;
+                () = self.asked.notified() => {}
+                _ = worker.view_after(&view) => {}
+            }
+        }
+    }
+
+    /// Sends the answers that only silent shards hold up.
+    pub(super) async fn release(self: Arc<Self>) {
+        let host = &self.worker.host;
+        let watches = &self.watches;
+        loop {
+            let paused_since = watches.lock().paused_since();
+            let Some(paused_since) = paused_since else {
+                self.reported.notified().await;
+                continue;
+            };
+            // In a large round a healthy shard's reports take a while, and an early answer costs a second write.
+            let auctions = watches.lock().held_auctions();
+            let pause = self.siblings.spread() + timing::delivery_spread(auctions) / 2;
+            host.sleep_until(paused_since + pause).await;
+            // Those that are nearly due go too, or each would cost a pass of its own.
+            let replies = watches.lock().release(paused_since + pause / 4);
+            if !replies.is_empty() {
+                tracing::debug!(answers = replies.len(), "answering without some shards");
+            }
+            self.send_replies(replies, None);
         }
     }
 }
@@ -246,44 +308,4 @@ fn split(watches: Vec<Watch>) -> Vec<Vec<Watch>> {
         frames.push(frame);
     }
     frames
-}
-
-/// Tells the shards of the watches on each window that is agreed.
-pub(super) async fn subscribe(gateway: Arc<Gateway>) {
-    let worker = &gateway.worker;
-    loop {
-        let view = worker.view();
-        if gateway.send_watches(&view) {
-            // No further frame would leave sooner, and late watches gather meanwhile.
-            worker.host.sleep(gateway.siblings.spacing()).await;
-        }
-        tokio::select! {
-            biased;
-            () = gateway.delivery.asked.notified() => {}
-            _ = worker.view_after(&view) => {}
-        }
-    }
-}
-
-/// Sends the answers that only silent shards hold up.
-pub(super) async fn release(gateway: Arc<Gateway>) {
-    let host = &gateway.worker.host;
-    let watches = &gateway.delivery.watches;
-    loop {
-        let paused_since = watches.lock().paused_since();
-        let Some(paused_since) = paused_since else {
-            gateway.delivery.reported.notified().await;
-            continue;
-        };
-        // In a large round a healthy shard's reports take a while, and an early answer costs a second write.
-        let auctions = watches.lock().held_auctions();
-        let pause = gateway.siblings.spread() + timing::delivery_spread(auctions) / 2;
-        host.sleep_until(paused_since + pause).await;
-        // Those that are nearly due go too, or each would cost a pass of its own.
-        let replies = watches.lock().release(paused_since + pause / 4);
-        if !replies.is_empty() {
-            tracing::debug!(answers = replies.len(), "answering without some shards");
-        }
-        gateway.send_replies(replies, None);
-    }
 }

@@ -3,7 +3,7 @@
 //! A worker that is lost cannot send its bidders on, so the other operators do. They know its successor's
 //! address from its control node, and its incarnation from the log.
 
-use super::Gateway;
+use super::parts::Gateway;
 use crate::account::Account;
 use bulkhead_host::RateLimiter;
 use bulkhead_primitives::{DeploymentId, OperatorId, codec};

@@ -4,8 +4,8 @@
 //! when it was due. It is woken by the first listing that has something for its party, and a round without auctions costs
 //! nothing here however many doze.
 
-use super::Gateway;
-use crate::account::Account;
+use super::selections::Selector;
+use crate::{account::Account, process::Process};
 use bulkhead_host::Sender;
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, codec};
 use bulkhead_protocol::{
@@ -17,9 +17,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Whoever holds this may take the gateway's selections, and sends calendars only from a view that it has read since.
-#[derive(Default)]
-pub struct Dozers(Mutex<BTreeMap<DeploymentId, OfDeployment>>);
+pub struct Dozers {
+    process: Arc<Process>,
+    selector: Arc<Selector>,
+    /// Whoever holds this may take the gateway's selections, and sends calendars only from a view that it has read since.
+    all: Mutex<BTreeMap<DeploymentId, OfDeployment>>,
+}
 
 #[derive(Default)]
 struct OfDeployment {
@@ -43,7 +46,7 @@ struct Place {
 
 /// Ends a link's doze when it is dropped.
 pub struct Dozing {
-    gateway: Arc<Gateway>,
+    dozers: Arc<Dozers>,
     account: Arc<Account>,
     link: Sender,
 }
@@ -58,7 +61,7 @@ impl Place {
 
 impl Dozer {
     /// By the listings from this place on.
-    fn is_concerned(&self, gateway: &Gateway, deployment: &Deployment, from: Place) -> bool {
+    fn is_concerned(&self, selector: &Selector, deployment: &Deployment, from: Place) -> bool {
         let Doze { since, follows } = &self.doze;
         let from = from.max(Place {
             round: *since,
@@ -82,7 +85,7 @@ impl Dozer {
                     filter: filter.clone(),
                     range: range.clone(),
                 };
-                !range.is_empty() && gateway.selects_any(deployment, &selection, &self.account)
+                !range.is_empty() && selector.selects_any(deployment, &selection, &self.account)
             };
             (round > *since && loads.news.contains_key(&self.account.party))
                 || selects(Interest::NamingMe, &Filter::default())
@@ -105,17 +108,23 @@ fn calendar_of(deployment: &Deployment) -> Bytes {
 }
 
 impl Dozers {
+    pub fn new(process: Arc<Process>, selector: Arc<Selector>) -> Self {
+        Self {
+            process,
+            selector,
+            all: Mutex::default(),
+        }
+    }
+
     /// Whether every link that the party has here dozes.
     pub fn has_all_links_of(&self, account: &Account) -> bool {
-        let all = self.0.lock();
+        let all = self.all.lock();
         let of_party = all
             .get(&account.deployment)
             .and_then(|it| it.by_party.get(&account.party));
         of_party.is_some_and(|it| it.len() >= account.direct_links() as usize)
     }
-}
 
-impl Gateway {
     /// `None` if it has woken the link at once.
     pub(super) fn doze(
         self: &Arc<Self>,
@@ -123,8 +132,8 @@ impl Gateway {
         link: &Sender,
         doze: Doze,
     ) -> Option<Dozing> {
-        let mut all = self.dozers.0.lock();
-        let view = self.worker.view();
+        let mut all = self.all.lock();
+        let view = self.process.view();
         let deployment = view.deployment(account.deployment);
         let dozer = Dozer {
             link: link.clone(),
@@ -132,7 +141,8 @@ impl Gateway {
             doze,
         };
         let is_told_by_listings = deployment.takes_loads(deployment.first_open().round);
-        if !is_told_by_listings || dozer.is_concerned(self, deployment, Place::default()) {
+        if !is_told_by_listings || dozer.is_concerned(&self.selector, deployment, Place::default())
+        {
             dozer.wake(&calendar_of(deployment));
             return None;
         }
@@ -143,16 +153,16 @@ impl Gateway {
             .or_default()
             .push(dozer);
         Some(Dozing {
-            gateway: self.clone(),
+            dozers: self.clone(),
             account: account.clone(),
             link: link.clone(),
         })
     }
 
     /// Wakes those whom the auctions and news since the last call concern.
-    pub(super) fn wake_dozers(&self) {
-        let mut all = self.dozers.0.lock();
-        let view = self.worker.view();
+    pub(super) fn wake(&self) {
+        let mut all = self.all.lock();
+        let view = self.process.view();
         for deployment in view.ledger.deployments() {
             let dozers = all.entry(deployment.id).or_default();
             let end = Place::end_of(deployment);
@@ -169,7 +179,9 @@ impl Gateway {
             }
             let calendar = calendar_of(deployment);
             dozers.by_party.retain(|_, links| {
-                for dozer in links.extract_if(.., |it| it.is_concerned(self, deployment, from)) {
+                for dozer in
+                    links.extract_if(.., |it| it.is_concerned(&self.selector, deployment, from))
+                {
                     dozer.wake(&calendar);
                 }
                 !links.is_empty()
@@ -184,7 +196,7 @@ impl Drop for Dozing {
         let Account {
             deployment, party, ..
         } = *self.account;
-        let mut all = self.gateway.dozers.0.lock();
+        let mut all = self.dozers.all.lock();
         let by_party = &mut all.entry(deployment).or_default().by_party;
         let Some(links) = by_party.get_mut(&party) else {
             return;
@@ -197,7 +209,7 @@ impl Drop for Dozing {
             by_party.remove(&party);
         }
         if was_dozing {
-            let calendar = calendar_of(self.gateway.worker.view().deployment(deployment));
+            let calendar = calendar_of(self.dozers.process.view().deployment(deployment));
             self.account.charge(calendar.len());
             self.link.send(calendar);
         }

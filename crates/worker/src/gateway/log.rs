@@ -4,7 +4,6 @@
 //! question at a time, whatever becomes of its asker, so nothing there grows with their number. The
 //! feed is not used, since the seals that fix a window would wait in it behind old blocks.
 
-use super::Gateway;
 use crate::{account::Account, process::Process};
 use bulkhead_host::{Limits, LinkKind, Sender};
 use bulkhead_primitives::{DeploymentId, Party, codec};
@@ -70,28 +69,27 @@ impl LogQuestions {
         let asker = waiting.turns.pop_front()?;
         waiting.questions.remove(&asker)
     }
-}
 
-/// A question that gets no answer is dropped, and its party asks again.
-pub(super) async fn pass_on(gateway: Arc<Gateway>) {
-    let worker = &gateway.worker;
-    loop {
-        let Some(asked) = gateway.log_questions.pop() else {
-            gateway.log_questions.asked.notified().await;
-            continue;
-        };
-        if asked.link.is_closed() || asked.link.unwritten_bytes() > UNWRITTEN_BYTES_MAX {
-            continue;
+    /// A question that gets no answer is dropped, and its party asks again.
+    pub(super) async fn pass_on(self: Arc<Self>, process: Arc<Process>) {
+        loop {
+            let Some(asked) = self.pop() else {
+                self.asked.notified().await;
+                continue;
+            };
+            if asked.link.is_closed() || asked.link.unwritten_bytes() > UNWRITTEN_BYTES_MAX {
+                continue;
+            }
+            let asking = ask_control_node(&process, asked.question);
+            let answer = process.host.timeout(timing::LOG_ANSWER_TIMEOUT, asking);
+            let Some(answer) = answer.await.flatten() else {
+                process.host.sleep(timing::RETRY).await;
+                continue;
+            };
+            let frame = codec::encode(&Reply::Log(asked.question, answer));
+            asked.account.charge(frame.len());
+            asked.link.send(frame);
         }
-        let asking = ask_control_node(worker, asked.question);
-        let answer = worker.host.timeout(timing::LOG_ANSWER_TIMEOUT, asking);
-        let Some(answer) = answer.await.flatten() else {
-            worker.host.sleep(timing::RETRY).await;
-            continue;
-        };
-        let frame = codec::encode(&Reply::Log(asked.question, answer));
-        asked.account.charge(frame.len());
-        asked.link.send(frame);
     }
 }
 

@@ -5,7 +5,9 @@
 //! one pushes out its oldest. Keys that we do not know share one such number, so strangers can
 //! crowd out only each other.
 
+mod accounts;
 mod bidder;
+mod calendars;
 mod delivery;
 mod directions;
 mod dozers;
@@ -14,23 +16,24 @@ mod listing;
 mod loads;
 mod log;
 mod networks;
+mod parts;
 mod registry;
 mod relay;
 mod requests;
 mod selections;
+mod siblings;
 mod subscription;
 mod watches;
 
 use crate::{
-    account::Account,
     shard::clearing::carry_transfer::Section,
     wire::{Greeting, SIBLING_LIMITS},
     worker::Worker,
 };
 use bulkhead_host::{Incoming, Limits, LinkKind, Listener, Task};
-use bulkhead_primitives::{DeploymentId, OperatorId, Party, PublicKey, codec};
+use bulkhead_primitives::{OperatorId, PublicKey, codec};
 use bulkhead_protocol::{roster::RosterReply, timing};
-use parking_lot::Mutex;
+use parts::{GREETING_BYTES, Gateway};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -41,63 +44,21 @@ const BIDDER_LINKS_MAX: usize = 8;
 const STRANGER_LINKS_MAX: usize = 256;
 /// Links from siblings, or another operator's that have not yet said what they are for.
 const OPERATOR_LINKS_MAX: usize = 4096;
-/// In how many bytes a caller must say what it comes for.
-const GREETING_BYTES: usize = 1024;
+
 const CARRY_QUEUE_BYTES: usize = 256 << 10;
 
-struct Gateway {
-    worker: Arc<Worker>,
-    accounts: Mutex<BTreeMap<(DeploymentId, Party), Arc<Account>>>,
-    siblings: relay::Siblings,
-    roster_changed: tokio::sync::Notify,
-    log_questions: log::LogQuestions,
-    delivery: delivery::Delivery,
-    selections: Mutex<selections::Selections>,
-    dozers: dozers::Dozers,
-    registry_turn: tokio::sync::Mutex<()>,
-}
-
-impl Gateway {
-    /// Only for a party that has been admitted or an auditor, which bounds their number.
-    fn account(&self, deployment: DeploymentId, party: Party) -> Arc<Account> {
-        let common_room = &self.worker.budgets.unchecked_sheets;
-        let open = || {
-            Arc::new(Account::new(
-                self.worker.host.clone(),
-                deployment,
-                party,
-                common_room.clone(),
-            ))
-        };
-        self.accounts
-            .lock()
-            .entry((deployment, party))
-            .or_insert_with(open)
-            .clone()
-    }
-}
-
 pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
-    let gateway = Arc::new(Gateway {
-        worker,
-        accounts: Mutex::default(),
-        siblings: Default::default(),
-        roster_changed: Default::default(),
-        log_questions: Default::default(),
-        delivery: Default::default(),
-        selections: Mutex::default(),
-        dozers: Default::default(),
-        registry_turn: Default::default(),
-    });
+    let gateway = Arc::new(Gateway::new(worker));
     let worker = &gateway.worker;
     let _reading = worker.host.spawn(bidder::keep_door(gateway.clone()));
     let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));
     let _directing = worker.host.spawn(directions::announce(gateway.clone()));
-    let _asking = worker.host.spawn(log::pass_on(gateway.clone()));
-    let _dialling = worker.host.spawn(relay::dial_siblings(gateway.clone()));
-    let _mailing = worker.host.spawn(relay::send_mail(gateway.clone()));
-    let _subscribing = worker.host.spawn(delivery::subscribe(gateway.clone()));
-    let _releasing = worker.host.spawn(delivery::release(gateway.clone()));
+    let questions = gateway.log_questions.clone();
+    let _asking = worker.host.spawn(questions.pass_on(worker.process.clone()));
+    let _dialling = worker.host.spawn(gateway.siblings.clone().dial_all());
+    let _mailing = worker.host.spawn(gateway.siblings.clone().send_mail());
+    let _subscribing = worker.host.spawn(gateway.delivery.clone().subscribe());
+    let _releasing = worker.host.spawn(gateway.delivery.clone().release());
     let mut links = BTreeMap::<(Option<PublicKey>, bool), VecDeque<Task>>::new();
     loop {
         let incoming = tokio::select! {

@@ -3,7 +3,7 @@
 //! None of this is as urgent as a sheet. So all such links together get one turn at a time, in the order of
 //! their requests, with a pause after each.
 
-use super::{GREETING_BYTES, Gateway};
+use super::parts::{GREETING_BYTES, Gateway};
 use crate::worker::Worker;
 use bulkhead_host::{Incoming, Limits, LinkKind};
 use bulkhead_primitives::{PublicKey, codec};

@@ -4,196 +4,17 @@
 //! bidders times workers. Siblings trust each other to say whose request it is. Since all parties
 //! share a sibling's link, it never waits for any one of them: a request that would have to is
 //! dropped.
-//!
-//! A bidder's sheets scatter over the shards, and a packet costs about as much as checking a sheet.
-//! So the more siblings a worker has, the less often it writes to each, and its packets to all of
-//! them together stay few.
 
-use super::{Gateway, bidder::shard_of, delivery::Subscriber};
+use super::{bidder::shard_of, delivery::Subscriber, parts::Gateway};
 use crate::{
     account::{Account, Outlet},
     door::weight_bytes,
-    wire::{Greeting, Relayed, SIBLING_LIMITS, SiblingMessage},
+    wire::{Relayed, SIBLING_LIMITS, SiblingMessage},
 };
-use bulkhead_host::{Dial, Event, Events, Link, Sender, Task};
-use bulkhead_primitives::{DeploymentId, Instant, codec};
-use bulkhead_protocol::{bidder::Request, sheet::Refusal, timing};
-use bytes::Bytes;
-use parking_lot::Mutex;
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-    time::Duration,
-};
-
-const SPACING_A_SIBLING: Duration = Duration::from_millis(2);
-const SPACING_MAX: Duration = Duration::from_millis(50);
-/// About how long a shard takes to check a sheet, sync it and sign for it.
-const RECEIPT_TIME: Duration = Duration::from_millis(15);
-
-/// The links that this worker has dialled, by address.
-#[derive(Default)]
-pub struct Siblings(Mutex<BTreeMap<String, Sibling>>);
-
-struct Sibling {
-    sender: Sender,
-    probed: Instant,
-    /// When the first probe was sent that nothing has followed.
-    silent_since: Option<Instant>,
-    _task: Task,
-}
-
-impl Sibling {
-    /// Not every request has an answer, and a link that a firewall has cut looks like an idle one.
-    /// So a link in use also carries empty frames, which the sibling sends back.
-    fn probe(&mut self, now: Instant) {
-        if now.since(self.probed) >= timing::HEARTBEAT {
-            self.probed = now;
-            self.silent_since.get_or_insert(now);
-            self.sender.send(Bytes::new());
-        }
-    }
-}
-
-impl Siblings {
-    pub fn spacing(&self) -> Duration {
-        SPACING_MAX.min(SPACING_A_SIBLING * self.0.lock().len() as u32)
-    }
-
-    /// How far apart the shards' answers to what was sent together may come back, when all is well.
-    pub fn spread(&self) -> Duration {
-        2 * self.spacing() + RECEIPT_TIME
-    }
-}
-
-impl Gateway {
-    /// Whether a bidder of this deployment may be better served at another of our gateways.
-    pub(super) fn is_cut_off(&self, deployment: DeploymentId) -> bool {
-        let worker = &self.worker;
-        if !worker.is_fed() {
-            return true;
-        }
-        let now = worker.host.now();
-        let view = worker.view();
-        let has_a_shard = |address: &str| {
-            let mut shards = 0..view.deployment(deployment).most_shards();
-            shards.any(|index| view.route(worker.me, deployment, index) == Some(address))
-        };
-        self.siblings.0.lock().iter().any(|(address, sibling)| {
-            let silence = sibling.silent_since.map(|since| now.since(since));
-            silence >= Some(timing::OUTAGE_AFTER) && has_a_shard(address)
-        })
-    }
-
-    /// Whether the request is on its way.
-    pub(super) fn forward(
-        self: &Arc<Self>,
-        account: &Account,
-        index: u16,
-        request: &Request,
-    ) -> bool {
-        let relayed = Relayed {
-            deployment: account.deployment,
-            party: account.party,
-            frame: codec::encode(request),
-        };
-        self.tell_sibling(account.deployment, index, &SiblingMessage::Relayed(relayed))
-    }
-
-    /// Whether the message is on its way to the sibling that serves this shard.
-    pub(super) fn tell_sibling(
-        self: &Arc<Self>,
-        deployment: DeploymentId,
-        index: u16,
-        message: &SiblingMessage,
-    ) -> bool {
-        let worker = &self.worker;
-        let view = self.worker.view();
-        let route = view.route(worker.me, deployment, index);
-        let Some(address) = route.filter(|address| *address != worker.config.address) else {
-            return false;
-        };
-        let sibling = self.sibling(address);
-        sibling.space_writes(self.siblings.spacing());
-        sibling.send(codec::encode(message))
-    }
-
-    fn sibling(self: &Arc<Self>, address: &str) -> Sender {
-        let worker = &self.worker;
-        let mut siblings = self.siblings.0.lock();
-        let now = worker.host.now();
-        if let Some(sibling) = siblings.get_mut(address) {
-            sibling.probe(now);
-            return sibling.sender.clone();
-        }
-        let (sender, events) = worker.host.dial(Dial {
-            address: address.into(),
-            key: worker.key.clone(),
-            peer: worker.key.public().clone(),
-            limits: SIBLING_LIMITS,
-            greeting: Some(Greeting::Sibling.frame(&worker.roster)),
-        });
-        let passing = pass_back(Arc::downgrade(self), address.into(), events);
-        let mut sibling = Sibling {
-            sender: sender.clone(),
-            probed: Instant::LONG_AGO,
-            silent_since: None,
-            _task: worker.host.spawn(passing),
-        };
-        sibling.probe(now);
-        siblings.insert(address.into(), sibling);
-        sender
-    }
-}
-
-/// Keeps a link to each sibling that serves a shard, so that no result waits for a handshake.
-pub async fn dial_siblings(gateway: Arc<Gateway>) {
-    let worker = &gateway.worker;
-    let mut view = worker.view();
-    loop {
-        for ((_, operator), addresses) in &view.routes {
-            if *operator != worker.me {
-                continue;
-            }
-            for address in addresses.iter() {
-                if !address.is_empty() && *address != worker.config.address {
-                    gateway.sibling(address);
-                }
-            }
-        }
-        view = worker.view_after(&view).await;
-    }
-}
-
-/// Sends what this worker's shards have for its siblings' shards.
-pub async fn send_mail(gateway: Arc<Gateway>) {
-    let mail = &gateway.worker.sibling_mail;
-    loop {
-        mail.until(|waiting| !waiting.is_empty()).await;
-        for (shard, message) in mail.update(std::mem::take) {
-            gateway.tell_sibling(shard.window.deployment, shard.index, &message);
-        }
-    }
-}
-
-async fn pass_back(gateway: Weak<Gateway>, address: String, mut events: Events) {
-    loop {
-        let event = events.recv().await;
-        let Some(gateway) = gateway.upgrade() else {
-            return;
-        };
-        if event != Event::Disconnected
-            && let Some(sibling) = gateway.siblings.0.lock().get_mut(&address)
-        {
-            sibling.silent_since = None;
-        }
-        if let Event::Frame(frame) = event
-            && let Ok(message) = codec::decode(&frame)
-        {
-            gateway.hear_shard(message);
-        }
-    }
-}
+use bulkhead_host::Link;
+use bulkhead_primitives::codec;
+use bulkhead_protocol::{bidder::Request, sheet::Refusal};
+use std::sync::Arc;
 
 /// Serves a link that a sibling has dialled.
 pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
@@ -210,7 +31,7 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
                 party,
                 frame,
             })) => {
-                let account = gateway.account(deployment, party);
+                let account = gateway.accounts.get(deployment, party);
                 if account.debt().is_zero()
                     && let Ok(request) = codec::decode(&frame)
                 {
@@ -230,7 +51,8 @@ pub async fn attend(gateway: &Arc<Gateway>, mut link: Link) {
             }
             Ok(SiblingMessage::Subscribe(shard, watches)) => {
                 if let Some(server) = gateway.worker.server(shard.window.deployment, shard.index) {
-                    let subscriber = Subscriber::shared(gateway, Some(link.sender.clone()));
+                    let subscriber =
+                        Subscriber::shared(&gateway.delivery, Some(link.sender.clone()));
                     server
                         .local
                         .archive

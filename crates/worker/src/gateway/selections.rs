@@ -3,8 +3,8 @@
 //! A market's parties ask for much the same pages, so each is encoded and hashed once. An index on
 //! each word of the parameters finds the auctions that a filter admits, or that name a party.
 
-use super::{Gateway, invitations::Invitations, listing};
-use crate::account::Account;
+use super::{invitations::Invitations, listing};
+use crate::{account::Account, process::Process};
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, codec};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Selection, selection_digest},
@@ -12,7 +12,11 @@ use bulkhead_protocol::{
     outline::Outline,
 };
 use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 /// What copying and hashing one word of a selected auction costs, reckoned in bytes.
 const WORD_BYTES: usize = 8;
@@ -30,7 +34,7 @@ pub struct Frames {
 }
 
 #[derive(Default)]
-pub struct Selections {
+struct Selections {
     kept: BTreeMap<(DeploymentId, Digest), Frames>,
     oldest_first: VecDeque<(DeploymentId, Digest)>,
     kept_bytes: usize,
@@ -39,11 +43,24 @@ pub struct Selections {
     invitations: Invitations,
 }
 
-impl Gateway {
+/// The selections that all of a gateway's links share.
+pub struct Selector {
+    process: Arc<Process>,
+    selections: Mutex<Selections>,
+}
+
+impl Selector {
+    pub fn new(process: Arc<Process>) -> Self {
+        Self {
+            process,
+            selections: Mutex::default(),
+        }
+    }
+
     pub(super) fn select(&self, selection: &Selection, asker: &Account) -> Option<Frames> {
         let mut selections = self.selections.lock();
         // Read under the lock, so that no index is of a later ledger than this.
-        let view = self.worker.view();
+        let view = self.process.view();
         selections.answer(view.deployment(asker.deployment), selection, asker)
     }
 

@@ -5,68 +5,23 @@
 //! That a window has closed when it was due is no news to a bidder. To say so to all would take the
 //! cores from the clearing, so that calendar is *held*, and shares a write with each bidder's results.
 
-use super::{Gateway, directions};
+use super::{directions, parts::Gateway};
 use crate::account::Account;
 use bulkhead_host::Sender;
-use bulkhead_primitives::{DeploymentId, Party, Window, codec};
+use bulkhead_primitives::{DeploymentId, Window, codec};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply},
     ledger::Deployment,
     suspension::Suspension,
     view::FeedState,
 };
-use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-/// Whoever sends one of them holds the lock meanwhile, so that it cannot overtake a newer calendar.
-#[derive(Default)]
-pub struct HeldCalendars(RwLock<BTreeMap<DeploymentId, HeldCalendar>>);
-
-struct HeldCalendar {
-    frame: Bytes,
-    told: Mutex<BTreeSet<Party>>,
-}
-
-impl HeldCalendars {
-    /// Sends a reply, after the held calendar if the party has not had that.
-    pub fn send_with(&self, account: &Account, reply: Bytes) {
-        let held = self.0.read();
-        if let Some(held) = held.get(&account.deployment)
-            && held.is_news_to(account.party)
-        {
-            account.relay_now(&[held.frame.clone(), reply]);
-        } else {
-            account.relay_now(&[reply]);
-        }
-    }
-}
-
-impl HeldCalendar {
-    /// True only once for each party.
-    fn is_news_to(&self, party: Party) -> bool {
-        self.told.lock().insert(party)
-    }
-}
-
-/// Sends the held calendar to all who have not had it. Those who doze get none that `is_routine`.
+/// Those who doze get no calendar that `is_routine`.
 fn release_calendar(gateway: &Gateway, deployment: DeploymentId, is_routine: bool) {
-    let mut calendars = gateway.delivery.calendars.0.write();
-    let Some(held) = calendars.remove(&deployment) else {
-        return;
-    };
-    let told = held.told.into_inner();
-    for account in gateway.accounts.lock().values() {
-        if account.deployment == deployment
-            && !told.contains(&account.party)
-            && !(is_routine && gateway.dozers.has_all_links_of(account))
-        {
-            account.relay(&held.frame);
-        }
-    }
+    let want = |account: &Account| !(is_routine && gateway.dozers.has_all_links_of(account));
+    let calendars = &gateway.delivery.calendars;
+    calendars.release(deployment, &gateway.accounts, want);
 }
 
 /// The window that has closed between two calendars, if that was due and is all that has changed.
@@ -199,17 +154,9 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
             if announced.get(&deployment.id) == Some(&calendar) {
                 continue;
             }
-            let held = HeldCalendar {
-                frame: codec::encode(&Reply::Calendar(calendar.clone())),
-                told: Mutex::default(),
-            };
+            let frame = codec::encode(&Reply::Calendar(calendar.clone()));
             releasing.remove(&deployment.id);
-            gateway
-                .delivery
-                .calendars
-                .0
-                .write()
-                .insert(deployment.id, held);
+            gateway.delivery.calendars.hold(deployment.id, frame);
             let before = announced.insert(deployment.id, calendar.clone());
             let Some(closed) =
                 before.and_then(|it| due_close(&gateway, deployment, &it, &calendar))
@@ -224,7 +171,7 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
             };
             releasing.insert(deployment.id, gateway.worker.host.spawn(release));
         }
-        gateway.wake_dozers();
+        gateway.dozers.wake();
         let next = gateway.worker.view_after(&view).await;
         announce_roster(&gateway, &view, &next);
         announce_revocations(&gateway, &view, &next);
