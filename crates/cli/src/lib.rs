@@ -31,6 +31,7 @@ pub mod network;
 mod node;
 mod playground;
 mod rule;
+mod staff_page;
 mod supervisor;
 mod tables;
 mod testing;
