@@ -45,12 +45,19 @@ impl<T> Answers<T> {
 impl<T> Awaited<'_, T> {
     /// It may be a late answer to an earlier question.
     pub async fn next(&self) -> T {
+        self.next_if(|_| true).await
+    }
+
+    /// Skips the answers that do not fit our question.
+    pub async fn next_if(&self, fits: impl Fn(&T) -> bool) -> T {
         let places = &self.answers.0;
         loop {
             places
                 .until(|it| matches!(it.get(&self.peer), Some(Some(_))))
                 .await;
-            if let Some(answer) = places.update(|it| it.get_mut(&self.peer)?.take()) {
+            if let Some(answer) = places.update(|it| it.get_mut(&self.peer)?.take())
+                && fits(&answer)
+            {
                 return answer;
             }
         }

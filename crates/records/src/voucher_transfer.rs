@@ -161,8 +161,12 @@ async fn page_from_peers(records: &Records, window: Window, number: u32) -> Opti
                 return None;
             }
             let patience = timing::RESEND_MAX.min(timing::HEDGE * 2u32.saturating_pow(lap - 1));
-            let asking = page_from(records, peer, window, number);
-            let Some(page) = records.host.timeout(patience, asking).await? else {
+            let answers = records.voucher_transfer.answers.expect(peer);
+            records.tell(peer, RecordMessage::WantVoucherPage(window, number));
+            let answer = answers.next_if(|(about, page)| {
+                *about == window && page.as_ref().is_none_or(|it| it.number == number)
+            });
+            let (_, Some(page)) = records.host.timeout(patience, answer).await? else {
                 lacking.lock().insert(peer);
                 return None;
             };
@@ -179,23 +183,6 @@ async fn page_from_peers(records: &Records, window: Window, number: u32) -> Opti
     Fetcher::new(&records.host, &fetch)
         .run_until(is_hopeless)
         .await
-}
-
-/// `None` if the peer says that it lacks the page. Late answers to other questions are skipped.
-async fn page_from(
-    records: &Records,
-    peer: OperatorId,
-    window: Window,
-    number: u32,
-) -> Option<VoucherPage> {
-    let answers = records.voucher_transfer.answers.expect(peer);
-    records.tell(peer, RecordMessage::WantVoucherPage(window, number));
-    loop {
-        let (about, page) = answers.next().await;
-        if about == window && page.as_ref().is_none_or(|it| it.number == number) {
-            return page;
-        }
-    }
 }
 
 pub(crate) async fn verified(

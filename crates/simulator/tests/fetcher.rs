@@ -213,6 +213,9 @@ fn only_an_awaited_peers_latest_answer_is_kept() {
         answers.hear(asked, "stale");
         answers.hear(asked, "latest");
         assert_eq!(awaited.next().await, "latest");
+        answers.hear(asked, "late");
+        let fitting = awaited.next_if(|it| *it != "late");
+        assert_eq!(world.host().timeout(PAUSE, fitting).await, None);
         drop(awaited);
         assert!(!answers.awaits(asked));
     });

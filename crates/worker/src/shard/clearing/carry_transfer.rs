@@ -54,6 +54,9 @@ pub enum Section {
 
 type Wanted<'a> = &'a (dyn Fn(&[u8]) -> bool + Sync);
 
+/// How long the first frame of each operator that has been slow is waited for.
+type Waits = Mutex<BTreeMap<OperatorId, Duration>>;
+
 /// The `wanted` entries of a published shard, however long that takes.
 pub async fn fetch(
     local: &LocalShard,
@@ -61,13 +64,7 @@ pub async fn fetch(
     section: Section,
     wanted: Wanted<'_>,
 ) -> Vec<Vec<u8>> {
-    let download = CarryDownload {
-        local,
-        shard,
-        section,
-        wanted,
-        waits: Mutex::default(),
-    };
+    let waits = Waits::default();
     let process = &local.process;
     // Our own operator is the nearest, so it is asked first. Going on from there spreads the
     // readers over the others.
@@ -77,41 +74,28 @@ pub async fn fetch(
         sources,
         overlap: Overlap::HedgedAfter(timing::RETRY),
         pause: timing::HEDGE,
-        attempt: |_, operator| fetch_from(&download, operator),
+        attempt: |_, operator| fetch_from(local, operator, shard, section, wanted, &waits),
     };
     Fetcher::new(&process.host, &fetch).run().await
 }
 
-struct CarryDownload<'a> {
-    local: &'a LocalShard,
+/// `None` unless the operator gives us the whole of the certified carry.
+async fn fetch_from(
+    local: &LocalShard,
+    operator: OperatorId,
     shard: Shard,
     section: Section,
-    wanted: Wanted<'a>,
-    /// How long the first frame of each operator that has been slow is waited for.
-    waits: Mutex<BTreeMap<OperatorId, Duration>>,
-}
-
-/// `None` unless the operator gives us the whole of the certified carry.
-async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Option<Vec<Vec<u8>>> {
-    let CarryDownload {
-        local,
-        shard,
-        section,
-        wanted,
-        ref waits,
-    } = *download;
+    wanted: Wanted<'_>,
+    waits: &Waits,
+) -> Option<Vec<Vec<u8>>> {
     let process = &local.process;
     let host = &process.host;
     let greeting = match section {
         Section::State => Greeting::Carry(shard),
         Section::Resting => Greeting::Resting(shard),
     };
-    let calling = process.call_shard(
-        operator,
-        (local.deployment, shard.index),
-        CARRY_LIMITS,
-        greeting,
-    );
+    let place = (local.deployment, shard.index);
+    let calling = process.call_shard(operator, place, CARRY_LIMITS, greeting);
     let mut link = calling.await?;
 
     let wait = *waits.lock().entry(operator).or_insert(timing::STEP_TIMEOUT);

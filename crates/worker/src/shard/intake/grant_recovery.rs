@@ -18,28 +18,24 @@ use crate::{
     shard::{local::LocalShard, mailbox::Lifecycle},
     wire::Note,
 };
-use bulkhead_host::Latest;
+use bulkhead_host::{Answers, Latest};
 use bulkhead_intake::{BookReport, IntakeMessage};
 use bulkhead_primitives::{OperatorId, Party, Window};
 use bulkhead_protocol::{incarnation::Incarnation, timing, versions::GrantPage};
 use rand::RngExt;
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 pub struct GrantRecovery {
     local: Arc<LocalShard>,
     grantor: Arc<Grantor>,
     queues: Arc<Queues>,
-    peers: Latest<BTreeMap<OperatorId, Peer>>,
+    /// Each peer's last for each window, while it waits for the peer's grants.
+    reports: Latest<BTreeMap<OperatorId, Reports>>,
+    /// Each with the nonce of its question.
+    pages: Answers<(u64, GrantPage)>,
 }
 
-#[derive(Default)]
-struct Peer {
-    /// The last for each window, while it waits for the peer's grants.
-    reports: BTreeMap<Window, (BookReport, Room)>,
-    /// That of the question which is still to be answered.
-    nonce: Option<u64>,
-    page: Option<GrantPage>,
-}
+type Reports = BTreeMap<Window, (BookReport, Room)>;
 
 /// While this stays the same, a peer gains no grant that we could need from it.
 fn progress(report: &BookReport) -> (Incarnation, bool, bool) {
@@ -52,34 +48,22 @@ impl GrantRecovery {
             local: local.clone(),
             grantor: grantor.clone(),
             queues: queues.clone(),
-            peers: Latest::default(),
+            reports: Latest::default(),
+            pages: Answers::default(),
         }
     }
 
-    fn update<R>(&self, peer: OperatorId, change: impl FnOnce(&mut Peer) -> R) -> R {
-        self.peers
-            .update(|peers| change(peers.entry(peer).or_default()))
-    }
-
-    async fn until(&self, peer: OperatorId, holds: impl Fn(&Peer) -> bool) {
-        self.peers
-            .until(|peers| peers.get(&peer).is_some_and(&holds))
-            .await;
-    }
-
     pub fn take_page(&self, from: OperatorId, nonce: u64, page: GrantPage) {
-        self.update(from, |peer| {
-            if peer.nonce == Some(nonce) && page.grants.len() <= GrantPage::GRANTS_MAX {
-                peer.nonce = None;
-                peer.page = Some(page);
-            }
-        });
+        if page.grants.len() <= GrantPage::GRANTS_MAX {
+            self.pages.hear(from, (nonce, page));
+        }
     }
 
     pub fn hold_report(&self, from: OperatorId, window: Window, report: BookReport, room: Room) {
         let mailbox = self.local.mailbox(window);
         if mailbox.is_some_and(|mailbox| !mailbox.read(Lifecycle::is_recovered)) {
-            self.update(from, |peer| peer.reports.insert(window, (report, room)));
+            self.reports
+                .update(|all| all.entry(from).or_default().insert(window, (report, room)));
         }
     }
 
@@ -87,8 +71,10 @@ impl GrantRecovery {
     pub async fn relay_reports(self: Arc<Self>, from: OperatorId) {
         let mut relayed = BTreeMap::new();
         loop {
-            self.until(from, |peer| !peer.reports.is_empty()).await;
-            let mut reports = self.update(from, |peer| mem::take(&mut peer.reports));
+            self.reports.until(|all| all.contains_key(&from)).await;
+            let mut reports = self
+                .reports
+                .update(|all| all.remove(&from).unwrap_or_default());
             let incarnation = self.incarnation_of(from);
             reports.retain(|_, (report, _)| report.my_incarnation == incarnation);
             let are_repeats = reports
@@ -129,10 +115,7 @@ impl GrantRecovery {
         let host = &self.local.process.host;
         // An answer to an earlier question may be older than the report.
         let nonce = host.rng().random();
-        self.update(from, |peer| {
-            peer.nonce = Some(nonce);
-            peer.page = None;
-        });
+        let pages = self.pages.expect(from);
         let question = Note::WantGrants {
             incarnation,
             nonce,
@@ -141,9 +124,9 @@ impl GrantRecovery {
         let mut pause = timing::RETRY;
         while self.incarnation_of(from) == incarnation {
             self.local.tell(from, &question);
-            let answered = self.until(from, |peer| peer.page.is_some());
-            if host.timeout(pause, answered).await.is_some() {
-                return self.update(from, |peer| peer.page.take());
+            let answer = pages.next_if(|(answered, _)| *answered == nonce);
+            if let Some((_, page)) = host.timeout(pause, answer).await {
+                return Some(page);
             }
             pause = timing::BACKOFF_MAX.min(pause * 2);
         }
