@@ -11,7 +11,7 @@ import { outcomeBox, send } from "./sending.js";
 // Another device of the party may answer without the agent hearing of it.
 const RECHECK_MS = 15_000;
 const OURS = { yes: "Confirm", no: "Drop", said: ["Dropping", "Confirmed"], silent: "Offered to you" };
-const OTHERS = { yes: "Stand by", no: "Pass", said: ["Passed", "Standing by"], silent: "Offered to another" };
+const OTHERS = { yes: "Stand by", no: "Pass", said: ["Passed", "Standing by"], silent: "Not offered to you" };
 
 /**
  * What an offer's row says of its answer. Only one that is saved is called given.

@@ -36,7 +36,7 @@ export class OwnAccount {
     this.#tab = tab;
     const contact = this.#form("contact", "Save the contact", async (typed) => Object.fromEntries(typed), [
       this.#contact,
-      make("p.faint", "Every party can read this. Another company or carrier number takes the registrar."),
+      make("p.faint", "The other side of an award sees this, and rivals do not. For another company or number, ask the registrar."),
     ]);
     const removal = this.#form("remove-devices", "Remove the chosen devices", (typed) => this.#removal(typed), [
       this.#devices,

@@ -85,7 +85,7 @@ function offerEnrolment(device, back, onDone) {
     await device.enrol(code, name.trim(), alone !== undefined);
     onDone();
   };
-  const advice = "The code is used once, and is not kept. Give a name that none of the account's devices has.";
+  const advice = "The code is not kept on this device. Give a name that none of the account's devices has.";
   showScreen("Add this device", advice, form(fields, "Add this device", enrol), back);
 }
 
@@ -109,7 +109,8 @@ function offerApplication(device, back, onDone) {
     const { role, device: name, ...profile } = Object.fromEntries(Object.entries(values).map(([key, it]) => [key, it.trim()]));
     showCode(device, device.draft(role.toLowerCase(), name, JSON.stringify(profile)), onDone);
   };
-  showScreen("Apply for an account", "All who trade here can read these details.", form(fields, "Continue", draft), back);
+  const advice = "All parties see your company and carrier number. Your contact goes to the other side of an award, not to rivals.";
+  showScreen("Apply for an account", advice, form(fields, "Continue", draft), back);
 }
 
 /**
