@@ -6,7 +6,9 @@ use bulkhead_protocol::account::Profile;
 use std::path::PathBuf;
 
 #[derive(Debug, clap::Args)]
-#[command(next_help_heading = "The profile, of which all parties can read the company and the carrier number")]
+#[command(
+    next_help_heading = "The profile, of which all parties can read the company and the carrier number"
+)]
 pub struct ProfileOptions {
     /// The company's name
     #[arg(long, value_name = "NAME", allow_hyphen_values = true)]
