@@ -63,7 +63,7 @@ def possible_results(account: Account, run: Run) -> list[Line]:
 
 
 def wrong_results(account: Account) -> Iterator[str]:
-    """P6, P20, P64, P226, P350 and P353."""
+    """P6, P20, P64, P226, P350, P353, P360 and P361."""
     for run in account.runs:
         if told(run) not in (possible := possible_results(account, run)):
             yield f"auction {run.auction} of round {run.round} (load {run.reference}) gave {told(run)}, and not one of {possible[:4]}"
@@ -121,8 +121,14 @@ def wrong_listings(account: Account) -> Iterator[str]:
             yield f"{listing['folder']} was shown {shown} in round {listing['round']}, which never ran"
 
 
+def is_amended(account: Account, run: Run) -> bool:
+    """Whether it surely had other terms than the load's run before."""
+    earlier = next((it for it in account.runs if (it.reference, it.round) == (run.reference, run.round - 1)), None)
+    return bool(earlier and not account.reserves(earlier) & account.reserves(run))
+
+
 def wrong_lives(account: Account) -> Iterator[str]:
-    """P61, P223 and P225: a saved load runs in each round, until it is awarded, cancelled or out of rounds, or its rule's version ends."""
+    """P61, P223, P225 and P360: a saved load runs in each round, until it is awarded, cancelled or out of rounds, or its rule's version ends."""
     runs = defaultdict(list)
     for run in sorted(account.runs):
         runs[run.reference].append(run)
@@ -140,6 +146,8 @@ def wrong_lives(account: Account) -> Iterator[str]:
             yield f"load {reference}, whose last round is {load['last_round']}, ran in {rounds}"
         if cancellation and cancellation["code"] in (200, 202) and max(rounds, default=0) > account.round_open_at(cancellation["at"] + SLACK_S):
             yield f"load {reference} ran in {rounds} after its cancellation was saved"
+        if changes[reference] and len(amended := {run.round for run in runs[reference] if is_amended(account, run)}) > 3:
+            yield f"load {reference} ran with changed terms in {amended}"
         due = rounds[-1] + 1 if rounds else first_due.get(reference, load["last_round"] + 1)
         is_over = is_sold or cancellation or due > load["last_round"] or min(changes[reference], len(rounds)) >= 3
         # The row may have been saved up to a round before it was answered.
@@ -148,7 +156,7 @@ def wrong_lives(account: Account) -> Iterator[str]:
 
 
 def wrong_folders(account: Account) -> Iterator[str]:
-    """P79, P83, P162, P163, P221 and P77, and that the shippers were told of just the auctions of the audited record."""
+    """P79, P83, P162, P163, P221, P77 and P362, and that the shippers were told of just the auctions of the audited record."""
     lines = account.lines
     places = {run[:2]: Auction(account.versions[run.round], run.round, run.auction) for run in account.runs}
     deals = {Deal(places[run[:2]], run.shipper, run.reference, winner) for run in account.runs if (winner := told(run)["winner"])}
@@ -161,6 +169,8 @@ def wrong_folders(account: Account) -> Iterator[str]:
     views = [View(*(it[name] for name in View._fields)) for it in lines["view"]]
     for line, view in zip(lines["view"], views, strict=True):
         yield from (f"{line['folder']}: {untruth}" for untruth in untruths(view, deals))
+        if view.party.startswith("carrier") and any(award["reference"] for award in view.awards):
+            yield f"{line['folder']} was told a load's reference"
     yield from differing_keys(views)
     yield from (f"a proof of {it['folder']} gives: {it['said']}" for it in lines["proof"] if f'"price":"{it["price"]}"' not in it["said"])
     if len(deals) < AWARDS_MIN:
