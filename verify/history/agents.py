@@ -391,8 +391,12 @@ def postings_are_listed_once(events: Events) -> Iterator[str]:
     possible, listed = possible_postings(events), listed_postings(events)
     standing = set(listed.values())
     yield from (f"{key} is saved, and not listed" for key, bodies in possible.items() if all(bodies) and key not in standing)
+    loads = {(fates["party"], int(load["reference"])): load for fates in of_kind(events, "fates") for load in fates["loads"]}
     for listing in of_kind(events, "listing"):
-        keys = sorted(key for key in standing if key[0] == listing["round"])
+        # In an outage a load can be saved two rounds before its run, and then gets a lower id than the others.
+        keys = sorted((key for key in standing if key[0] == listing["round"]), key=lambda key: (loads[key[1:]]["signed"]["round"], key))
+        if (ids := [loads[key[1:]]["id"] for key in keys]) != sorted(ids):
+            yield f"round {listing['round']} is not in order of id"
         if len(keys) != len(listing["auctions"]):
             yield f"{listing['party']} saw {len(listing['auctions'])} auctions in round {listing['round']}, not {len(keys)}"
         for auction, (key, parameters) in enumerate(zip(keys, listing["auctions"], strict=False)):

@@ -95,7 +95,8 @@ class Account:
             for auction, value in request["rows"]:
                 rows[request["party"], request["round"], request["input"], auction].append(Row(request, value, fate_of(request)))
             if request.get("is_floor"):
-                rows[request["party"], request["round"], "fleet", 0].append(Row(request, None, fate_of(request)))
+                for input_, auction in [("fleet", 0), *(("confirm", auction) for auction, _ in request["rows"])]:
+                    rows[request["party"], request["round"], input_, auction].append(Row(request, None, fate_of(request)))
         for slot, own in rows.items():
             for index, row in enumerate(own):
                 if row.fate != UNCLEAR or row.request.get("is_floor"):

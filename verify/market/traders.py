@@ -94,6 +94,8 @@ class Carrier(Trader):
         super().__init__(floor, party)
         self.listed: set[tuple[str, int]] = set()
         self.interests: dict[int, list[int]] = {}
+        # The round, the stage and the told close of the window in which it last bid, until it hears that this has closed.
+        self.window: tuple[int, int, float] | None = None
 
     def pause(self) -> None:
         if self.floor.haste.is_set():
@@ -111,27 +113,33 @@ class Carrier(Trader):
         self.interests.setdefault(number, [auction for auction in shown if self.random.random() < INTEREST])
 
     def act(self, number: int, stage: int) -> None:
+        # The status goes by the clock, and cannot know that a close is about to move.
+        if self.window and self.window[:2] < (number, stage):
+            number, stage, self.told_close = self.window
+        self.window = (number, stage, self.told_close) if self.bid(number, stage) in (200, 202) else None
+
+    def bid(self, number: int, stage: int) -> int:
         if stage == 0 and (self.folder.name, number) not in self.listed:
             self.read_listing(number)
         if not (interests := self.interests.get(number)):
-            return
+            return 0
         some = self.random.sample(interests, min(len(interests), self.random.randint(1, 3)))
         draw = self.random.random()
         wait = "wait_ms=20" if self.floor.haste.is_set() else WAIT
         if stage == 1:
             path = f"rounds/{number}/{'confirm' if draw < 0.6 else 'drop'}?{wait}"
-            self.send("bids", "POST", path, some, round=number, input="confirm", rows=[(it, draw < 0.6) for it in some])
-        elif draw < 0.02:
-            self.send("bids", "DELETE", f"rounds/{number}/bids?{wait}", round=number, input="offers", rows=[(it, None) for it in interests], is_floor=True)
-        elif draw > 0.97:
+            return self.send("bids", "POST", path, some, round=number, input="confirm", rows=[(it, draw < 0.6) for it in some])
+        if draw < 0.02:
+            withdrawn = [(it, None) for it in interests]
+            return self.send("bids", "DELETE", f"rounds/{number}/bids?{wait}", round=number, input="offers", rows=withdrawn, is_floor=True)
+        if draw > 0.97:
             # The round's first auction takes it, even if that is hidden.
             trucks = self.random.choice([0, 1000])
-            body = [{"auction": 0, "value": {"trucks": trucks}}]
-            self.send("bids", "POST", f"rounds/{number}/bids/fleet?{wait}", body, round=number, input="fleet", rows=[(0, trucks)])
-        else:
-            rows = [(auction, None if draw < 0.27 else next(self.floor.amounts)) for auction in some]
-            body = [{"auction": it} | ({"value": TRUCK | {"linehaul": dollars(cents)}} if cents else {"withdraw": True}) for it, cents in rows]
-            self.send("bids", "POST", f"rounds/{number}/bids/offers?{wait}", body, round=number, input="offers", rows=rows)
+            fleet = [{"auction": 0, "value": {"trucks": trucks}}]
+            return self.send("bids", "POST", f"rounds/{number}/bids/fleet?{wait}", fleet, round=number, input="fleet", rows=[(0, trucks)])
+        rows = [(auction, None if draw < 0.27 else next(self.floor.amounts)) for auction in some]
+        body = [{"auction": it} | ({"value": TRUCK | {"linehaul": dollars(cents)}} if cents else {"withdraw": True}) for it, cents in rows]
+        return self.send("bids", "POST", f"rounds/{number}/bids/offers?{wait}", body, round=number, input="offers", rows=rows)
 
 
 class StandingCarrier(Trader):
