@@ -9,17 +9,13 @@ use crate::{
     shard::local::LocalShard,
     wire::{CARRY_LIMITS, Greeting},
 };
-use bulkhead_host::{Fetch, Fetcher, Link, Overlap, TokenBucket};
+use bulkhead_host::{Fetcher, InOrder, Link, Overlap, TokenBucket};
 use bulkhead_primitives::{Committee, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{record::Carry, resting::HandOver, results::Publication, timing};
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
 /// How many other shards are searched at once.
@@ -58,6 +54,9 @@ pub enum Section {
 
 type Wanted<'a> = &'a (dyn Fn(&[u8]) -> bool + Sync);
 
+/// How long the first frame of each operator that has been slow is waited for.
+type Waits = Mutex<BTreeMap<OperatorId, Duration>>;
+
 /// The `wanted` entries of a published shard, however long that takes.
 pub async fn fetch(
     local: &LocalShard,
@@ -65,87 +64,39 @@ pub async fn fetch(
     section: Section,
     wanted: Wanted<'_>,
 ) -> Vec<Vec<u8>> {
-    let download = CarryDownload {
-        local,
-        shard,
-        section,
-        wanted,
-        waits: Mutex::default(),
+    let waits = Waits::default();
+    let process = &local.process;
+    // Our own operator is the nearest, so it is asked first. Going on from there spreads the
+    // readers over the others.
+    let mut sources = Vec::from_iter(process.roster.committee().operators());
+    sources.rotate_left(process.me.index());
+    let fetch = InOrder {
+        sources,
+        overlap: Overlap::HedgedAfter(timing::RETRY),
+        pause: timing::HEDGE,
+        attempt: |_, operator| fetch_from(local, operator, shard, section, wanted, &waits),
     };
-    Fetcher::new(&local.process.host, &download).run().await
-}
-
-struct CarryDownload<'a> {
-    local: &'a LocalShard,
-    shard: Shard,
-    section: Section,
-    wanted: Wanted<'a>,
-    /// How long the first frame of each operator that has been slow is waited for.
-    waits: Mutex<BTreeMap<OperatorId, Duration>>,
-}
-
-impl Fetch for CarryDownload<'_> {
-    type Data = Vec<Vec<u8>>;
-    type Offer = ();
-
-    fn overlap(&self) -> Overlap {
-        Overlap::HedgedAfter(timing::RETRY)
-    }
-
-    fn pause(&self) -> Duration {
-        timing::HEDGE
-    }
-
-    /// Our own operator is the nearest, so it is asked first. Going on from there spreads the
-    /// readers over the others.
-    async fn choose(&self, _lap: u32, asked: &BTreeSet<OperatorId>) -> Option<(OperatorId, ())> {
-        let process = &self.local.process;
-        let size = process.roster.committee().size();
-        for turn in 0..size {
-            let operator = OperatorId(((process.me.index() + turn) % size) as u8);
-            if !asked.contains(&operator) {
-                return Some((operator, ()));
-            }
-        }
-        None
-    }
-
-    async fn attempt(&self, _lap: u32, operator: OperatorId, (): ()) -> Option<Vec<Vec<u8>>> {
-        let shard = self.shard;
-        let carries = fetch_from(self, operator).await?;
-        if operator != self.local.process.me {
-            tracing::info!(path = "carry-from-peer", %shard, "read a carry from another operator");
-        }
-        Some(carries)
-    }
+    Fetcher::new(&process.host, &fetch).run().await
 }
 
 /// `None` unless the operator gives us the whole of the certified carry.
-async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Option<Vec<Vec<u8>>> {
-    let CarryDownload {
-        local,
-        shard,
-        section,
-        wanted,
-        ref waits,
-    } = *download;
+async fn fetch_from(
+    local: &LocalShard,
+    operator: OperatorId,
+    shard: Shard,
+    section: Section,
+    wanted: Wanted<'_>,
+    waits: &Waits,
+) -> Option<Vec<Vec<u8>>> {
     let process = &local.process;
     let host = &process.host;
-    let address = process
-        .view()
-        .route(operator, local.deployment, shard.index)?
-        .to_owned();
-    let connecting = host.connect(
-        &address,
-        &process.key,
-        process.roster.key(operator)?,
-        CARRY_LIMITS,
-    );
-    let mut link = host.timeout(timing::STEP_TIMEOUT, connecting).await?.ok()?;
-    link.sender.send(codec::encode(&match section {
+    let greeting = match section {
         Section::State => Greeting::Carry(shard),
         Section::Resting => Greeting::Resting(shard),
-    }));
+    };
+    let place = (local.deployment, shard.index);
+    let calling = process.call_shard(operator, place, CARRY_LIMITS, greeting);
+    let mut link = calling.await?;
 
     let wait = *waits.lock().entry(operator).or_insert(timing::STEP_TIMEOUT);
     let Some(frame) = host.timeout(wait, link.receiver.recv()).await else {
@@ -181,6 +132,9 @@ async fn fetch_from(download: &CarryDownload<'_>, operator: OperatorId) -> Optio
             return None;
         }
         found.extend(page.iter().filter(|it| wanted(it)).map(|it| it.to_vec()));
+    }
+    if operator != process.me {
+        tracing::info!(path = "carry-from-peer", %shard, "read a carry from another operator");
     }
     Some(found)
 }
