@@ -25,3 +25,10 @@ That takes as long as an audit of the log. It was tried only on a log of a few r
 `motions_awaiting_us` counts the motions that a peer says it approves and that our administrator has not handed us. One cheater can raise it, so the alert is a ticket and wakes nobody. Waiting for three approvals would end that, but then nobody would hear of an honest administrator's first.
 
 **Test.** `crates/agent/browser/staff.test.js`, on real processes. It does not cover the log lines for a refused motion or a lapsed approval.
+
+## What an independent trial found
+
+`admin pending ID`, and so the page, printed a motion with `Debug`, which shows eight digits of a key. A cheating proposer could have searched for a key that begins like the one a bidder had sent. A motion is now a line for each row and JSON for the rest, with whole keys.
+A mailbox that is reviewed again showed all its accepted applications as new, so `review` now names their parties and the page leaves them out. Reviewing 402 applications took 0.4 s before that change, and accepting them 2.8 s.
+
+Not built: a search of parties beside "Suspend", and flags in `review` for a wrong market or a taken carrier number, which only `accept` refuses.

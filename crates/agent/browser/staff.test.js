@@ -48,7 +48,7 @@ test("the staff's pages", { timeout: 4 * PATIENCE_MS }, async (context) => {
     await picture("staff-motion");
     const id = await page.innerText(`${part("Open motions")} h3 code`);
     await button("Approve this motion").click();
-    await see(part("Open motions"), "Approved by 2 of the 5 operators");
+    await see(part("Open motions"), "Your approval made 2 of the 5");
     await see(part("Open motions"), /Approved by operators 0, 6\s*Awaits others/);
     assert.equal(await awaiting(0), 0);
 
@@ -68,6 +68,14 @@ test("the staff's pages", { timeout: 4 * PATIENCE_MS }, async (context) => {
       logs.filter((it) => readFileSync(join(cwd, "cluster", it), "utf8").split("\n").some((line) => line.includes(path) && line.includes(id))).length;
     await until("every control node has logged the motion", () => countLogs("motion-enacted") === 7);
     assert.equal(countLogs("motion-approved"), 5);
+
+    // Eight digits of a key would not do, since a cheater can find another that begins with them.
+    const keys = [];
+    for (const home of ["one", "two"]) keys.push((await type(`bidder ${home} init ${joining}`)).stdout.trim());
+    await type(`admin ${as(6)} --patience 10 admit freight carrier-50=${keys[0]} carrier-51=${keys[1]} --bids 1`).catch(() => {});
+    await see(part("Open motions"), "admit 2 parties");
+    await button("Read").click();
+    await see(`${part("Open motions")} pre`, `carrier-51=${keys[1]}`);
 
     assert.deepEqual(await last.command.stop(), [0, null]);
     await last.see(part("Health"), "does not answer");
@@ -95,8 +103,10 @@ test("the staff's pages", { timeout: 4 * PATIENCE_MS }, async (context) => {
     await see(part("Applications"), "1 more carrier");
     assert.deepEqual(await companies(), [COMPANY]);
 
+    await review(acme);
+    await see(part("Applications"), "Left out: 1 application that you have accepted before");
     await page.setInputFiles("input[type=file]", join(cwd, "rival/application.txt"));
-    await page.locator("label", { hasText: "Rival" }).click();
+    await button("Tick all").click();
     await button("Accept the ticked applications").click();
     await see(part("Applications"), "Accepted as carrier-100001");
 

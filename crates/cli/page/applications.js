@@ -39,7 +39,7 @@ function describe({ source, status, profile, roles = [], deployment, parties, re
     make("div.faint", wish),
     rest.takes_over_key && make("div.wait", "It takes over the key ", make("code", rest.takes_over_key)),
     revoked.map(({ deployment: where, party }) => make("div.bad", `Revoked as ${party} in ${where}`)),
-    status && (parties ? make("div.good", `Accepted as ${parties.join(" and ")}`) : make("div.bad", sentence(status))),
+    parties ? make("div.good", `Accepted as ${parties.join(" and ")}`) : status && make("div.bad", sentence(status)),
   );
 }
 
@@ -50,11 +50,19 @@ function describe({ source, status, profile, roles = [], deployment, parties, re
  */
 function choices(box, report) {
   const tick = (/** @type {string} */ value) => make("input", { type: "checkbox", value });
-  const rows = report.lines.map((line) => make("label.held.row", line.text !== undefined && tick(line.text), describe(line)));
+  const fresh = report.lines.filter((line) => !line.parties);
+  const earlier = report.lines.length - fresh.length;
+  const rows = fresh.map((line) => make("label.held.row", line.text !== undefined && tick(line.text), describe(line)));
   const button = make("button.primary", { disabled: true }, "Accept the ticked applications");
-  const form = make("form.stack", rows, make("div", button));
+  const tickAll = make("button", { type: "button" }, "Tick all");
+  const form = make("form.stack", earlier > 0 && make("p.faint", `Left out: ${count(earlier, "application")} that you have accepted before.`));
+  if (rows.length > 0) form.append(...rows, make("div.row", button, tickAll));
   const ticked = () => [...form.querySelectorAll(":checked")].map((it) => it.value);
   form.onchange = () => (button.disabled = ticked().length === 0);
+  tickAll.onclick = () => {
+    for (const it of form.querySelectorAll("input")) it.checked = true;
+    form.onchange();
+  };
   form.onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
     const body = ticked().join("\n");

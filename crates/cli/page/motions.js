@@ -21,6 +21,7 @@ const approvedBy = (approvers) => `Approved by operator${approvers.length === 1 
 function read(box, { id, awaits_us: awaitsUs }) {
   const approve = () =>
     act(box, async () => [make("p.good", { role: "status" }, sentence(await call(`motions/${id}`, { method: "POST" })))]);
+  box.scrollIntoView({ block: "center" });
   act(box, async () => [
     make("h3", "Motion ", make("code", id)),
     make("pre.held.holdings", await call(`motions/${id}`)),

@@ -70,6 +70,9 @@ pub async fn serve(
     let address = port.write_page(SOURCE, folder.path(), "staff.html");
     let address = address.context("cannot write the page")?;
     crate::print_line_and_go_on(format!("Open {address}"))?;
+    eprintln!(
+        "If your browser may not read that folder, run this again with TMPDIR set to one that it may."
+    );
 
     // Requests are answered in this task, so that an answer may borrow the command's session.
     let (sender, asked) = mpsc::channel::<Asked>(0);

@@ -18,9 +18,12 @@ use bulkhead_protocol::{
     suspension::Measure,
     timing,
 };
+use futures::{StreamExt, stream};
 use report::{Printed, Report};
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
+const QUESTIONS_AT_ONCE: usize = 16;
 
 /// Accept applications for accounts, and suspend carriers
 ///
@@ -240,31 +243,40 @@ impl Registrar {
         let damaged = applicants.damaged;
         let applicants = &applicants.whole;
         let mut lines = Vec::from_iter(applicants.iter().map(Applicant::describe));
-        for (applicant, line) in applicants.iter().zip(&mut lines) {
-            let patience = self.timeout.min(timing::STEP_TIMEOUT);
-            let Some(named) = self
-                .host
-                .timeout(patience, self.revocations_of(applicant))
-                .await
-            else {
-                report.warn("too few operators answered, so not all revocations are shown".into());
-                break;
-            };
-            note_revocations(line, named.unwrap_or_default());
+        let patience = self.timeout.min(timing::STEP_TIMEOUT);
+        let questions = applicants.iter().zip(&mut lines).map(|(applicant, line)| {
+            self.host
+                .timeout(patience, self.add_what_is_known(applicant, line))
+        });
+        let answers = stream::iter(questions).buffer_unordered(QUESTIONS_AT_ONCE);
+        if answers.any(async |answer| answer.is_none()).await {
+            report.warn(
+                "too few operators answered, so not all revocations and accounts are shown".into(),
+            );
         }
         lines.into_iter().try_for_each(|line| report.line(line))?;
         ensure!(damaged == 0, "{damaged} of the applications cannot be read");
         Ok(())
     }
 
-    /// Those of its account, or of the bare key that it would take over. `None` if it has neither.
-    async fn revocations_of(&self, applicant: &Applicant) -> Option<Vec<Value>> {
+    /// Adds its revocations, and the parties that it has if there is nothing left to accept.
+    async fn add_what_is_known(&self, applicant: &Applicant, line: &mut Value) {
         let record = &applicant.declaration.record;
-        if record.revision > 0 {
-            return Some(revocations(
-                &self.registry.account(record.recovery_key).await?,
-            ));
+        let Some(account) = self.registry.account(record.recovery_key).await else {
+            let named = self.revocations_of_adopted_key(applicant).await;
+            return note_revocations(line, named.unwrap_or_default());
+        };
+        note_revocations(line, revocations(&account));
+        if account.record.revision >= record.revision
+            && let Ok(parties) = self.parties_of(applicant, &account)
+        {
+            line["parties"] = parties.into();
         }
+    }
+
+    /// `None` if it would take over no bare key.
+    async fn revocations_of_adopted_key(&self, applicant: &Applicant) -> Option<Vec<Value>> {
+        let record = &applicant.declaration.record;
         let role = &record.keys.first()?.role;
         let parties = self.registry.revocations(applicant.adopted_key()?).await?;
         let named = parties

@@ -23,8 +23,8 @@ use std::{cell::RefCell, collections::VecDeque, convert::Infallible, time::Durat
 const HISTORY_MAX: usize = 200;
 /// Between two readings of the log, or two looks at an approval.
 const PAUSE: Duration = Duration::from_secs(1);
-/// For an operator's status, as in `bulkhead status`.
-const WAIT_FOR_A_STATUS: Duration = Duration::from_secs(2);
+/// For what our own control node answers by itself.
+const WAIT_FOR_OUR_NODE: Duration = Duration::from_secs(5);
 /// For anything else. The page gives up after 90 s.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -90,6 +90,13 @@ impl AdminSession {
 
     async fn answer(&self, request: Request, history: &RefCell<History>) -> Result<Value> {
         let path = Vec::from_iter(request.path.split('/'));
+        if path[0] == "motions" {
+            let answer = self
+                .host
+                .timeout(WAIT_FOR_OUR_NODE, self.admin.proposals())
+                .await;
+            answer.context("your control node does not answer")?;
+        }
         Ok(match (request.method, &path[..]) {
             (Method::GET, ["health"]) => self.health().await,
             (Method::GET, ["history"]) => json!(*history.borrow()),
@@ -101,7 +108,7 @@ impl AdminSession {
     }
 
     async fn health(&self) -> Value {
-        let statuses = self.admin.statuses(WAIT_FOR_A_STATUS).await;
+        let statuses = self.admin.statuses(WAIT_FOR_OUR_NODE).await;
         let describe = |operator: &OperatorId| {
             let status = statuses.get(operator);
             let lines = status.map(|it| status::describe(it, self.host.wall_clock()));
@@ -132,7 +139,7 @@ impl AdminSession {
         tokio::select! {
             done = self.act(Action::Approve { id }) => done,
             count = until_only_others_are_missing => Ok(format!(
-                "approved by {count} of the {quorum} operators that it takes. Your approval stands for \
+                "your approval made {count} of the {quorum} that it takes. It stands for \
                  {APPROVAL_ROUNDS} rounds, or until your control node restarts"
             )),
         }

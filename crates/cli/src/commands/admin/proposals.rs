@@ -12,7 +12,8 @@ use bulkhead_protocol::{
 };
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use std::{cmp::Reverse, time::Duration};
+use serde_json::json;
+use std::{cell::LazyCell, cmp::Reverse, time::Duration};
 
 /// An operator that claims a motion and does not show it may be cheating, or have restarted.
 const WAIT_FOR_A_MOTION: Duration = Duration::from_secs(8);
@@ -102,23 +103,8 @@ impl AdminSession {
     }
 
     pub(super) async fn show_proposal(&self, id: Digest) -> Result<String> {
-        let mut change = self.fetch(id).await?.change;
-        let summary = summary(&self.ledger().await?, &change);
-        let mut source = String::new();
-        let program = match &mut change {
-            Change::Deploy { program, .. } => Some(&mut **program),
-            Change::Offer { program, .. } => program.as_deref_mut(),
-            Change::Succeed(succession) => Some(&mut succession.program),
-            _ => None,
-        };
-        if let Some(program) = program {
-            source = std::mem::take(&mut program.source);
-            // Our control node approves it only if its own compiler makes the same of the source.
-            program.compiled = None;
-        }
-        Ok(harmless(
-            format!("{summary}\n{change:#?}\n{source}").trim_end(),
-        ))
+        let change = self.fetch(id).await?.change;
+        Ok(harmless(&in_full(&self.ledger().await?, change)?))
     }
 
     pub(super) async fn approve(&self, id: Digest) -> Result<String> {
@@ -184,15 +170,57 @@ impl AdminSession {
     }
 }
 
+/// Names parties as the rule that a change is about does.
+fn party_names(ledger: &Ledger, change: &Change) -> impl Fn(Party) -> String + use<> {
+    let deployment = change.deployment().and_then(|id| ledger.deployment(id));
+    let program = deployment.map(|it| it.program.clone());
+    let engine = LazyCell::new(move || bulkhead_deployment::load(&program?).ok());
+    move |party| {
+        let interface = engine.as_ref().map(|it| it.interface());
+        let interface = interface.filter(|it| usize::from(party.role) < it.roles.len());
+        interface.map_or(format!("{party:?}"), |it| it.party_name(party))
+    }
+}
+
+/// The summary, then a rule's source or a line for each row of a list, and then all the rest. That is JSON,
+/// since `Debug` cuts keys and hashes short, and a cheater could find a key that begins like another.
+fn in_full(ledger: &Ledger, mut change: Change) -> Result<String> {
+    let party_name = party_names(ledger, &change);
+    let mut lines = vec![summary(ledger, &change)];
+    let mut program = None;
+    match &mut change {
+        Change::Deploy { program: it, .. } => program = Some(&mut **it),
+        Change::Offer { program: it, .. } => program = it.as_deref_mut(),
+        Change::Succeed(succession) => program = Some(&mut succession.program),
+        Change::Admit { bidders, .. } => lines.extend(
+            bidders
+                .drain(..)
+                .map(|it| format!("{}={} {}", party_name(it.party), it.key, json!(it.quota))),
+        ),
+        Change::Limit { quotas, .. } => lines.extend(
+            quotas
+                .drain(..)
+                .map(|(party, quota)| format!("{} {}", party_name(party), json!(quota))),
+        ),
+        Change::List { parameters, .. } => {
+            lines.extend(parameters.drain(..).map(|it| format!("{it:?}")))
+        }
+        _ => {}
+    }
+    if let Some(program) = program {
+        lines.push(std::mem::take(&mut program.source));
+        // Our control node approves it only if its own compiler makes the same of the source.
+        program.compiled = None;
+    }
+    lines.push(serde_json::to_string_pretty(&change)?);
+    Ok(lines.join("\n"))
+}
+
 /// In one line.
 pub(super) fn summary(ledger: &Ledger, change: &Change) -> String {
     const CHARACTERS_MAX: usize = 400;
     let deployment = change.deployment().and_then(|id| ledger.deployment(id));
-    let party_name = |party: Party| {
-        let engine = deployment.and_then(|it| bulkhead_deployment::load(&it.program).ok());
-        let engine = engine.filter(|it| usize::from(party.role) < it.interface().roles.len());
-        engine.map_or(format!("{party:?}"), |it| it.interface().party_name(party))
-    };
+    let party_name = party_names(ledger, change);
     let what = match change {
         Change::Deploy { program, .. } => {
             format!("deploy {:?}, program {}", program.name, program.hash)
@@ -207,7 +235,12 @@ pub(super) fn summary(ledger: &Ledger, change: &Change) -> String {
             quotas,
             ..
         } => {
-            let mut words = format!("change the quotas of {} parties", quotas.len());
+            let parties = if quotas.len() == 1 {
+                "party"
+            } else {
+                "parties"
+            };
+            let mut words = format!("change the quotas of {} {parties}", quotas.len());
             for (role, choice) in roles {
                 let member = party_name(Party {
                     number: 0,
