@@ -116,6 +116,33 @@ fn an_operator_that_has_long_been_away_is_dialled_rarely_until_it_is_needed() {
     });
 }
 
+/// Journal 4111. A worker whose queue of calls is full looks the same, and has thousands of such bidders.
+#[test]
+#[should_panic(expected = "a bidder does not back off from a worker that takes no calls")]
+fn a_bidder_that_needs_an_operator_calls_it_ever_more_rarely_while_no_call_is_taken() {
+    test(async |exchange| {
+        let (carrier, calls, _) = after_a_restart(&exchange, ErrorKind::TimedOut).await;
+        for (operator, worker) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+            exchange.node(operator, worker).crash();
+        }
+        let counting = async {
+            exchange.world.sleep(3 * A_WHILE).await;
+            calls.take();
+            exchange.world.sleep(3 * A_WHILE).await;
+            calls.take().len()
+        };
+        let made = tokio::select! {
+            biased;
+            fate = send(&carrier, offer(0, 100)) => panic!("four operators have said {fate:?}"),
+            made = counting => made,
+        };
+        assert!(
+            made <= 6,
+            "a bidder does not back off from a worker that takes no calls: {made} in a minute"
+        );
+    });
+}
+
 #[test]
 fn eight_devices_under_two_rules_do_not_evict_each_other() {
     test(|exchange| async move {
