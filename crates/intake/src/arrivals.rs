@@ -60,11 +60,13 @@ impl Intake {
             } else if let Some(number) = sheet.header.series().parting {
                 self.hold_parting_sheet(sheet, number, ledger);
             } else {
+                self.hold_overflow(&sheet, ledger);
                 self.enter(sheet, self.roll_calls.next(), ledger);
             }
         }
         let taken = self.store.sheets().len() - before;
         self.sign_sightings(ledger);
+        self.call_roll_for_overflow(ledger);
         // Our own comes first, since it needs no check.
         self.gather_sightings(ledger);
         self.book_sighted_sheets();
@@ -142,8 +144,7 @@ impl Intake {
     /// `roll_call` is the number of the first after the sheet came.
     pub(crate) fn enter(&mut self, sheet: CheckedSheet, roll_call: u64, ledger: &Ledger) {
         let stamp = sheet.stamp();
-        let stored = self.store.index(&stamp);
-        if let Some(index) = stored.or_else(|| self.store.carried_index(&sheet.id())) {
+        if let Some(index) = self.stored_index(&sheet) {
             return self.enter_stored(index, roll_call, ledger);
         }
         let summary = Summary::of(&sheet, self.store.shards);
@@ -151,6 +152,11 @@ impl Intake {
             let index = self.keep_new(sheet, stamp, summary);
             self.add_pending(index, roll_call);
         }
+    }
+
+    pub(crate) fn stored_index(&self, sheet: &CheckedSheet) -> Option<u32> {
+        let stored = self.store.index(&sheet.stamp());
+        stored.or_else(|| self.store.carried_index(&sheet.id()))
     }
 
     fn enter_stored(&mut self, index: u32, roll_call: u64, ledger: &Ledger) {

@@ -112,6 +112,7 @@ impl Intake {
             if self.awaits_offers() {
                 return;
             }
+            self.take_overflow(ledger);
             self.take_parting_sheets(ledger);
             self.sealing.last_words.awaited = Some(self.signed_pending());
             self.repeat_last_word(ledger);

@@ -30,6 +30,10 @@ pub const LAST_RESORT_SHEETS: u64 = 32;
 /// So many parting sheets of one key may enter a book: of each process the latest, and the latest that is sighted.
 pub const PARTING_SHEETS: u64 = 2 * crate::account::DEVICES_MAX as u64;
 
+/// So many of a key's latest withdrawals that have found no room are taken at the close. That covers those which their
+/// bidder has had no time to merge.
+pub const OVERFLOW_SHEETS: u64 = 64;
+
 /// A sheet that only withdraws may have so many rows beyond those that its party can have placed.
 pub const FREE_WITHDRAWALS: u64 = 64;
 

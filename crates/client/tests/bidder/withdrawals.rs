@@ -10,6 +10,7 @@ use bulkhead_client::{Client, Error, Fate, Order, Post, Ticket};
 use bulkhead_protocol::{
     bidder::Reply,
     limits::{LAST_RESORT_SHEETS, Quota},
+    sheet::Refusal,
 };
 use bulkhead_simulator::LinkConditions;
 use futures::future::{join, join_all};
@@ -258,10 +259,49 @@ fn eight_devices_withdraw_until_a_close_by_hand_and_each_is_told_the_truth() {
     });
 }
 
+/// Bug 3120. The carrier has had no time to hear that there is no room, as in the last round trip before the close.
+#[test]
+fn a_withdrawal_without_room_needs_no_more_time_than_a_bid() {
+    after_a_flood(async |exchange, _| {
+        let unaware: Lie = Arc::new(|_, reply| match reply {
+            Reply::Refused { .. } => None,
+            reply => Some(reply),
+        });
+        let carrier = exchange.client_hearing(CARRIER, unaware).await;
+        let mut tickets = Vec::new();
+        for auctions in [0..1, 1..2, 2..200] {
+            tickets.extend(carrier.submit(WINDOW, withdrawals(auctions)).await.unwrap());
+        }
+        exchange.world.sleep(Duration::from_millis(100)).await;
+        let wins = wins_of(exchange, &carrier).await;
+        assert_eq!(wins.first(), Some(&200), "a timely withdrawal is lost");
+        assert_saved(Ok(tickets)).await;
+    });
+}
+
 /// Bug 3120. Each operator is at another of the carrier's parting sheets when it closes.
 #[test]
 fn withdrawals_that_go_on_through_a_close_by_hand_on_a_slow_line_cost_no_earlier_one() {
-    after_a_flood(async |exchange, carrier| {
+    withdraw_through_the_close_on_a_slow_line(Arc::new(|_, reply| Some(reply)));
+}
+
+#[test]
+fn nor_if_two_cheaters_call_each_parting_sheet_sighted_at_once() {
+    withdraw_through_the_close_on_a_slow_line(Arc::new(|operator, mut reply| {
+        if let Reply::Refused {
+            reason: Refusal::Held { is_sighted },
+            ..
+        } = &mut reply
+        {
+            *is_sighted |= operator.0 < 2;
+        }
+        Some(reply)
+    }));
+}
+
+fn withdraw_through_the_close_on_a_slow_line(lie: Lie) {
+    after_a_flood(async |exchange, _| {
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
         let withdraw = async |auctions: Range<u32>, pause| {
             for auction in auctions {
                 let pause = exchange.world.sleep(pause);
@@ -289,9 +329,20 @@ fn withdrawals_that_go_on_through_a_close_by_hand_on_a_slow_line_cost_no_earlier
     });
 }
 
-/// The operators show the carrier none of the phone's sheets before the close.
+/// Bug 3120.
+#[test]
+fn a_withdrawal_of_a_thousand_empty_slots_reaches_a_hidden_bid() {
+    withdraw_beside_a_hidden_bid(4, |fate| fate == Fate::Saved);
+}
+
+/// No operator can hold that many.
 #[test]
 fn a_withdrawal_that_has_missed_a_hidden_bid_is_not_called_saved() {
+    withdraw_beside_a_hidden_bid(20, |fate| matches!(fate, Fate::Refused(_)));
+}
+
+/// The carrier withdraws so many slots of every auction. The operators show it none of the phone's sheets before the close.
+fn withdraw_beside_a_hidden_bid(slots: u8, is_expected: fn(Fate) -> bool) {
     let quota = Quota {
         bids: 4,
         sheets: 1,
@@ -302,10 +353,10 @@ fn a_withdrawal_that_has_missed_a_hidden_bid_is_not_called_saved() {
         auctions: vec![vec![SHIPPER.to_word(), 100]; LOADS as usize],
         ..Setup::default()
     };
-    test_with(setup, async |exchange| {
+    test_with(setup, async move |exchange| {
         leave_no_spare_sheet(&exchange, quota).await;
         let hidden = Order {
-            slot: 3,
+            slot: slots - 1,
             ..offer(LOADS - 1, 400)
         };
         assert_eq!(send(&device(&exchange, 0).await, hidden).await, Fate::Saved);
@@ -320,13 +371,13 @@ fn a_withdrawal_that_has_missed_a_hidden_bid_is_not_called_saved() {
             Some(reply)
         });
         let carrier = exchange.client_hearing(CARRIER, hide).await;
-        let orders = (0..4).flat_map(of_empty_slots).collect();
+        let orders = (0..slots).flat_map(of_empty_slots).collect();
         let mut tickets = carrier.submit(WINDOW, orders).await.unwrap();
         exchange.world.sleep(A_WHILE).await;
         is_open.store(false, Relaxed);
         exchange.admin.close(WINDOW).await;
         let fate = tickets.remove(0).verdict().await.unwrap().fate;
-        assert!(matches!(fate, Fate::Refused(_)), "{fate:?}");
+        assert!(is_expected(fate), "{fate:?}");
     });
 }
 

@@ -5,7 +5,7 @@ use crate::{Summary, quota::Usage};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     fixtures::{self, bidder_key, header, motion},
-    limits::{Capacity, LAST_RESORT_SHEETS, Pool, Quota},
+    limits::{Capacity, LAST_RESORT_SHEETS, OVERFLOW_SHEETS, Pool, Quota},
     motion::{Bidder, Change},
     party_seal::PARTY_SEAL_SHEETS_MAX,
     series::{PartingNumber, Series},
@@ -22,6 +22,8 @@ struct Trading {
     version: u64,
     series: Series,
     saved: BTreeSet<SheetId>,
+    /// The withdrawals that have found no room since the operators last started.
+    overflow: Vec<SheetId>,
 }
 
 impl Trading {
@@ -68,6 +70,7 @@ impl Trading {
             version: 0,
             series: Series::default(),
             saved: BTreeSet::new(),
+            overflow: Vec::new(),
         }
     }
 
@@ -75,7 +78,11 @@ impl Trading {
     fn send(&mut self, number: u32, places: Range<u32>, withdrawn: bool) -> bool {
         let sheet = self.sign(number, places, withdrawn);
         self.bench.submit(&sheet, 0..7);
-        self.bench.is_saved(&sheet) && self.saved.insert(self.bench.id(&sheet))
+        let id = self.bench.id(&sheet);
+        if !self.bench.is_saved(&sheet) && withdrawn && !self.series.is_last_resort {
+            self.overflow.push(id);
+        }
+        self.bench.is_saved(&sheet) && self.saved.insert(id)
     }
 
     fn sign(&mut self, number: u32, places: Range<u32>, withdrawn: bool) -> Sheet {
@@ -124,6 +131,7 @@ impl Trading {
     }
 
     fn lose_every_disk(&mut self) {
+        self.overflow.clear();
         for operator in 0..7 {
             self.bench.restart(operator, 0, Start::Rebuilding);
             self.bench.wait(20);
@@ -131,8 +139,9 @@ impl Trading {
         }
     }
 
-    fn assert_just_the_saved_count(mut self) {
+    fn assert_just_the_saved_and_the_overflow_count(mut self) {
         self.bench.close(0..7);
+        self.saved.extend(self.overflow);
         assert_eq!(self.bench.agreed(), self.saved);
     }
 }
@@ -155,7 +164,7 @@ fn a_party_that_has_used_up_its_loan_gets_its_spare_sheets() {
             10 + u64::from(trading.withdraw_singly(TRADER)),
             1 + SPARE_SHEETS / 2
         );
-        trading.assert_just_the_saved_count();
+        trading.assert_just_the_saved_and_the_overflow_count();
     }
 }
 
@@ -187,7 +196,7 @@ fn after_a_flood_a_party_without_sheets_has_its_last_resort() {
         trading.series.floor += 1;
         assert!(!trading.withdraw(0..0));
         trading.lose_every_disk();
-        trading.assert_just_the_saved_count();
+        trading.assert_just_the_saved_and_the_overflow_count();
     }
 }
 
@@ -343,4 +352,35 @@ fn a_book_gets_two_parting_sheets_of_a_process_however_many_are_sighted() {
     }
     trading.bench.close(0..7);
     assert_eq!(trading.bench.agreed(), [ids[38], ids[39]].into());
+}
+
+/// Bug 3120. Its bidder repeats every sheet that has no receipt, the oldest ones too.
+#[test]
+fn the_latest_withdrawals_without_room_are_taken_at_the_close() {
+    let mut trading = Trading::new(false, 0);
+    assert!(trading.bid(0..600) && trading.withdraw(0..1));
+    let places = 1..=3 * OVERFLOW_SHEETS as u32;
+    let sheets = Vec::from_iter(places.map(|it| trading.sign(TRADER, it..it + 1, true)));
+    let (older, latest) = sheets.split_at(2 * OVERFLOW_SHEETS as usize);
+    for sheet in sheets.iter().chain(older) {
+        trading.bench.send(sheet, 0..5);
+    }
+    trading.bench.deliver();
+    trading.overflow = latest.iter().map(|it| trading.bench.id(it)).collect();
+    trading.assert_just_the_saved_and_the_overflow_count();
+}
+
+/// Those three have not heard of the close, and nobody else answers their roll call.
+#[test]
+fn no_withdrawal_without_room_is_taken_that_came_after_the_close() {
+    let mut trading = Trading::new(false, 0);
+    assert!(trading.bid(0..600) && trading.withdraw(0..1));
+    for operator in 3..7 {
+        trading.bench.nodes[operator]
+            .intake
+            .close(&trading.bench.ledger);
+    }
+    let late = trading.sign(TRADER, 1..2, true);
+    trading.bench.send(&late, 0..3);
+    trading.assert_just_the_saved_and_the_overflow_count();
 }

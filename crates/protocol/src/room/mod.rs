@@ -7,6 +7,7 @@
 //! | --- | --- | --- |
 //! | has a bid or a posting | its party's quota | what administrators have given, and what the party may borrow |
 //! | only withdraws | the room for withdrawals | sheets of the party's own, and some of the shard's spare ones |
+//! | only withdraws, and finds that full | nothing until the close | room for its key's latest few |
 //! | a client has merged | its key's last resort | a few sheets, of which each can withdraw all that the party has placed |
 //! | is a parting one | nothing until the close | room for the latest few, which say all that the earlier ones did |
 //!
@@ -22,7 +23,7 @@ pub use summary::Summary;
 use crate::{
     account::KeyBytes,
     ledger::Ledger,
-    limits::{FREE_WITHDRAWALS, LAST_RESORT_SHEETS, PARTING_SHEETS, Quota},
+    limits::{FREE_WITHDRAWALS, LAST_RESORT_SHEETS, OVERFLOW_SHEETS, PARTING_SHEETS, Quota},
     party_seal::PARTY_SEAL_SHEETS_MAX,
     sheet::Refusal,
 };
@@ -101,10 +102,10 @@ impl Room {
         };
         Self {
             ceiling,
-            // Such a book may have a withdrawal before its bid.
-            own_bids: ceiling.bids,
+            // Such a book may have a withdrawal before its bid, and the overflow may withdraw all of them once more.
+            own_bids: ceiling.bids.saturating_mul(2),
             cancellations: times(self.cancellations).saturating_add(ceiling.postings),
-            own_withdrawal_sheets: times(self.withdrawal_sheets()),
+            own_withdrawal_sheets: times(self.withdrawal_sheets().saturating_add(OVERFLOW_SHEETS)),
             spare_sheets: 0,
             last_resort_sheets: times(self.last_resort_sheets).saturating_add(1),
             parting_sheets: times(self.parting_sheets),
@@ -155,6 +156,14 @@ impl Room {
             return Err(Refusal::OverSheetQuota(listed_max));
         }
         Ok(())
+    }
+
+    /// Whether an operator may hold all these withdrawals of one key until the close, since they do not fit.
+    pub fn can_hold<'a>(&self, used: &Used, sheets: impl IntoIterator<Item = &'a Summary>) -> bool {
+        let mut held = Tally::default();
+        sheets.into_iter().for_each(|it| held.add_withdrawals(it));
+        let unpaid_rows = used.rows_beyond(&held, self.own_bids, self.cancellations);
+        held.sheets <= OVERFLOW_SHEETS && unpaid_rows <= OVERFLOW_SHEETS * FREE_WITHDRAWALS
     }
 
     fn withdrawal_sheets(&self) -> u64 {
