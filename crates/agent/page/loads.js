@@ -139,16 +139,16 @@ export class Loads {
    */
   async refresh(status) {
     /** @type {api.LoadList} */
-    const { loads: found, counts } = await call(`loads?${this.wanted}&unchecked=true&inputs=true`);
+    const { loads: found, counts, resumable } = await call(`loads?${this.wanted}&unchecked=true&inputs=true`);
     const loads = found.slice(0, ROWS_IN_A_PAGE);
     await this.#fetchResults(loads, status.latest_results);
     this.#status = status;
     const total = Object.values(counts).reduce((sum, it) => sum + it, 0);
     fill(this.#heading, count(total, "load"));
     this.#doubt.hidden = status.cluster === "connected";
-    const resumeAll = make("button.link.writes", { onclick: () => this.#resumeAll(counts.draft) }, "Resume all");
-    if (counts.draft) fill(this.#drafts, `${count(counts.draft, "draft")}. ${WHY_DRAFTS} `, resumeAll);
-    this.#drafts.hidden = !counts.draft;
+    const resumeAll = make("button.link.writes", { onclick: () => this.#resumeAll(resumable) }, "Resume all");
+    if (resumable) fill(this.#drafts, `${count(resumable, "draft")}. ${WHY_DRAFTS} `, resumeAll);
+    this.#drafts.hidden = !resumable;
     this.#lastReference = String(loads.at(-1)?.reference);
     this.#previous.disabled = this.#pages.length === 0;
     this.#next.disabled = found.length === loads.length;
@@ -256,7 +256,8 @@ export class Loads {
     if (load.state === "draft") return [button("Resume", () => this.#resume([load])), cancel];
     const mayPost = isCurrent && load.parameters !== null && this.#status?.posting_round != null;
     const mayAmend = takesBids(load, this.#window) && this.#inputs.length > 0;
-    const sealed = this.#inputs.filter(({ name }) => name in load.inputs);
+    // The open auction has the terms from before a change.
+    const sealed = this.#inputs.filter(({ name }) => name in load.inputs || load.change_requested);
     const withdraw = mayAmend && sealed.length > 0 && button(`Withdraw ${namesOf(sealed)}`, () => this.#withdraw(load, sealed));
     if (!isLive(load) || load.cancel_requested) return [withdraw, mayPost && button("Post again", () => this.#actions.postAgain(load))];
     return [

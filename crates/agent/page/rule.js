@@ -12,7 +12,7 @@ export const release = ({ line, text, content, sway_heading: heading, swayed_by:
     withCode(text),
     make("span.faint", ` Line\u00a0${line}.`),
     make("div", withCode(content)),
-    heading && make("div.faint", heading, make("ul", swayedBy.map(item))),
+    heading && make("details.faint", make("summary", heading), make("ul", swayedBy.map(item))),
   );
 
 // A long comment wraps, and its end must not pass for a line of code.

@@ -195,6 +195,7 @@ export interface Load {
 export interface LoadList {
   loads: Load[];
   counts: Record<string, number>;
+  resumable: number;
 }
 
 export interface AuctionResult extends Auction {

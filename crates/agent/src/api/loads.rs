@@ -97,7 +97,7 @@ struct Waiting {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct LoadSearch {
-    /// Only those in this state.
+    /// Only those in this state. `draft` also gives the drafts whose last auction from before the upgrade is still to end.
     #[param(inline)]
     state: Option<LoadState>,
     /// Only those that have each of these words in their reference or a parameter.
@@ -144,6 +144,8 @@ struct OwnLoad {
 struct LoadList {
     /// The highest reference first. A longer one is higher.
     loads: Vec<OwnLoad>,
+    /// How many `state=draft` gives.
+    resumable: usize,
     /// How many of all the party's loads are in each state.
     #[schema(value_type = HashMap<String, u32>)]
     counts: BTreeMap<LoadState, usize>,
@@ -219,12 +221,19 @@ impl LoadSearch {
             let mut list = LoadList {
                 loads: Vec::new(),
                 counts: BTreeMap::new(),
+                resumable: 0,
             };
-            for load in store.state().market.loads.all(&unlisted).rev() {
+            let known = &store.state().market.loads;
+            for load in known.all(&unlisted).rev() {
                 *list.counts.entry(load.state).or_default() += 1;
+                let is_in = |state| match state {
+                    LoadState::Draft => known.to_resume(&load).is_some(),
+                    _ => state == load.state,
+                };
+                list.resumable += usize::from(is_in(LoadState::Draft));
                 if list.loads.len() < self.limit.unwrap_or(default_limit)
                     && before.as_ref().is_none_or(|it| load.reference < *it)
-                    && self.state.is_none_or(|state| state == load.state)
+                    && self.state.is_none_or(is_in)
                     && (words.is_empty() || load.has_words(&words))
                 {
                     list.loads.push(load.into());
@@ -408,7 +417,7 @@ async fn put_load(
 /// Change a load's terms
 ///
 /// In an auction that takes bids they count at once, and in its later ones too. Otherwise the load is posted again with them.
-/// As a round opens, the request waits for its auctions, and fails if that takes over 20 seconds.
+/// As a round opens or closes, the request waits for that, and fails if that takes over 20 seconds.
 #[utoipa::path(put, path = "/v1/loads/{reference}/terms", params(LoadPath, Waiting, Naming), responses(PostingAnswer),
     request_body(content = Object, description = "All of the poster's own inputs, by name"))]
 async fn change_terms(
@@ -512,7 +521,7 @@ async fn cancel_loads(
 /// Post drafts
 ///
 /// A draft is a load that an earlier release left in this folder. The caller vouches that none was cancelled on another
-/// device. References that are no drafts stay as they are.
+/// device. One whose last auction is still to end goes on after that, unless it is awarded there. References that are no drafts stay as they are.
 #[utoipa::path(post, path = "/v1/loads/resume", params(Waiting), request_body = Vec<GivenReference>, responses(PostingAnswer))]
 async fn resume_loads(
     State(context): Shared,

@@ -331,16 +331,16 @@ impl Bidder {
 
     /// The request that posts those of these loads that are drafts, as they were given to the earlier release.
     pub fn request_for_drafts(&self, loads: &[Load]) -> Result<Request, Problem> {
-        let drafts = &self.store.state().market.loads.drafts;
+        let known = &self.store.state().market.loads;
         let row = |(row, load): (usize, &Load)| {
-            let draft = drafts
-                .get(&load.reference)
-                .filter(|_| load.state == LoadState::Draft)?;
-            Some((row, Ok(load.row_with(draft.inputs.clone()))))
+            let draft = known.to_resume(load)?;
+            Some((row, Ok(draft.load.row_with(draft.inputs.clone()))))
         };
         let rows = loads.iter().enumerate().filter_map(row).collect();
         let intent = Intent {
             is_unusual: true,
+            // The operators refuse the replacement if the last posting is awarded first.
+            may_replace: true,
             ..Intent::default()
         };
         Request::of(rows, intent, self.interface(), self.client.party())

@@ -88,7 +88,8 @@ impl AgentContext {
     }
 
     /// The window that takes bids, and one load as that round's listing has left it. Until the listing has come,
-    /// nobody can tell whether the load is in auction.
+    /// nobody can tell whether the load is in auction. Nor can the clock tell that its auction is over, since the close
+    /// may move.
     pub async fn load_as_listed(
         &self,
         bidder: &Bidder,
@@ -97,18 +98,34 @@ impl AgentContext {
         loop {
             let listed = self.store.state().market.loads.listed;
             let load = self.loads(reference, true).await?.remove(0);
-            let window = bidder.client.current_window().map(|(window, _)| window);
-            let may_run = |it: &Window| {
-                it.stage == 0 && load.state.is_live() && load.span.first_round <= Some(it.round)
+            let calendar = bidder.calendar();
+            let Some((window, _)) = bidder.client.current_window() else {
+                return Ok((load, None));
             };
-            let Some(Window { round, .. }) = window.filter(|it| it.round > listed && may_run(it))
-            else {
-                return Ok((load, window));
+            let may_run = |round: u64| {
+                let is_due = round > listed && load.span.first_round <= Some(round);
+                load.state.is_live() && (is_due || load.run.is_some_and(|it| it.round == round))
             };
-            let listing = self.host.timeout(TIMEOUT, bidder.await_own_loads(round));
-            if listing.await.is_none() {
+            let is_closing = |round: &u64| {
+                may_run(*round) && (calendar.open..window).contains(&bidder.window(*round, 0))
+            };
+            let reason = if let Some(round) = (calendar.open.round..=window.round).find(is_closing)
+            {
+                let closing = bidder.client.calendar_after(&calendar);
+                let outcome = self.host.timeout(TIMEOUT, closing).await;
+                outcome.is_none().then(|| format!("closed round {round}"))
+            } else if window.stage == 0 && window.round > listed && may_run(window.round) {
+                let listing = bidder.await_own_loads(window.round);
+                let outcome = self.host.timeout(TIMEOUT, listing).await;
+                outcome
+                    .is_none()
+                    .then(|| format!("listed round {}", window.round))
+            } else {
+                return Ok((load, Some(window)));
+            };
+            if let Some(reason) = reason {
                 let reason = format!(
-                    "the operators have not listed round {round} yet, so the load may run there on its old terms; send the new ones again"
+                    "the operators have not {reason} yet, so the load may run there on its old terms; send the new ones again"
                 );
                 return Err(Problem::new(Kind::Unavailable, reason));
             }

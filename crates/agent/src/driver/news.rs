@@ -154,11 +154,9 @@ impl Bidder {
     }
 
     async fn keep_ends(&self, news: &News, ended: &[Load]) -> Result<Option<(Page, Summary)>> {
-        let events = ended
-            .iter()
-            .filter_map(|it| Event::of_load(&self.market, it));
-        self.keep_events(Page::listing(news.round), events.collect())
-            .await
+        let tell = |it| Event::of_load(&self.market, &self.store.state().market.loads.as_told(it));
+        let events = ended.iter().filter_map(tell).collect();
+        self.keep_events(Page::listing(news.round), events).await
     }
 
     /// The rounds that this update shows to have had no award for the party.

@@ -61,7 +61,7 @@ pub enum News {
     /// Only an earlier release has made these: a refounding undid the round of an award or an offer.
     #[serde(rename = "award.voided")]
     AwardVoided(Award),
-    /// Only an earlier release has made these: a load waited for its owner's word.
+    /// A load of an earlier release waits for its owner's word: its last auction has left it unsold, and it is a draft.
     #[serde(rename = "load.held")]
     LoadHeld(Load),
 }
@@ -105,7 +105,8 @@ impl Event {
     pub fn of_load(market: &str, load: &Load) -> Option<Self> {
         let news = match load.state {
             // That would be an event for each load in each round, and awards would wait behind them.
-            LoadState::Draft | LoadState::Waiting | LoadState::Open => return None,
+            LoadState::Waiting | LoadState::Open => return None,
+            LoadState::Draft => News::LoadHeld,
             LoadState::Awarded => News::LoadAwarded,
             LoadState::Cancelled => News::LoadCancelled,
             LoadState::Expired => News::LoadExpired,

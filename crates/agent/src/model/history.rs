@@ -33,7 +33,8 @@ pub struct History {
     with_all_awards: RangeSet<u64>,
     /// The ids among which no event is.
     with_all_events: RangeSet<u64>,
-    /// The rounds whose listings have ended some loads, and have no page yet.
+    /// The rounds whose listings have ended some loads, and have no page yet. These lack events, whoever has read their
+    /// results.
     unpaged: RangeSet<u64>,
     /// These count as read, and are asked for once more at each start.
     lost: BTreeSet<LostRound>,
@@ -237,9 +238,19 @@ impl History {
         if rounds.is_empty() {
             return Vec::new();
         }
-        let ids = ids_of_rounds(rounds);
+        let ids = ids_of_rounds(rounds.clone());
         let gaps = self.whole(feed).gaps(&ids);
-        Vec::from_iter(gaps.map(|gap| round_at(gap.start)..round_at(gap.end - 1) + 1))
+        let gaps = gaps.map(|gap| round_at(gap.start)..round_at(gap.end - 1) + 1);
+        RangeSet::from_iter(gaps.chain(self.unpaged_among(feed, rounds))).into_iter().collect()
+    }
+
+    /// No listing's page has an award.
+    fn unpaged_among(&self, feed: Feed, rounds: Range<u64>) -> Vec<Range<u64>> {
+        if feed == Feed::Awards || rounds.is_empty() {
+            return Vec::new();
+        }
+        let unpaged = self.unpaged.overlapping(&rounds);
+        Vec::from_iter(unpaged.map(|it| it.start.max(rounds.start)..it.end.min(rounds.end)))
     }
 
     /// The next page with something for a reader at this position. Nothing is given past a round that is not read,
@@ -248,6 +259,10 @@ impl History {
         let mut pages = self.pages.range(Page::of(after)..);
         let (&page, _) = pages.find(|(page, _)| self.last_on(**page, feed) > after)?;
         if self.growing.range(Page::of(after)..page).next().is_some() {
+            return None;
+        }
+        let passed = round_at(after)..round_at(page.start()) + 1;
+        if page.source() != Source::Import && !self.unpaged_among(feed, passed).is_empty() {
             return None;
         }
         let horizon = self.whole(feed).get(&after).map_or(after, |ids| ids.end);
@@ -280,5 +295,45 @@ impl History {
         let mut pages = self.pages.range(..=last_page_before(id)?);
         let (&page, _) = pages.rfind(|(_, summary)| summary.last_award > 0)?;
         Some(page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Finding 4202. The listing of round 5 is left for later, and another reader then takes in that round's results.
+    #[test]
+    fn no_reader_is_let_past_a_listing_that_has_no_page_yet() {
+        let with_an_award = |page: Page| {
+            let id = page.start() + 1;
+            let summary = Summary {
+                last_event: id,
+                last_award: id,
+            };
+            (page, summary)
+        };
+        let (listing, stage) = (Page::listing(5), Page::stage(5, 0));
+        let mut history = History::default();
+        history.take_in(Reading {
+            unpaged: vec![5],
+            ..Reading::default()
+        });
+        history.take_in(Reading {
+            pages: vec![with_an_award(stage)],
+            with_all_events: Vec::from_iter(Some(0..Page::listing(9).start())),
+            ..Reading::default()
+        });
+        assert_eq!(history.next_page(Feed::Events, 0, 9), None);
+        assert_eq!(history.missing(Feed::Events, 0..9), Vec::from_iter(Some(5..6)));
+        assert_eq!(history.next_page(Feed::Awards, 0, 9), Some(stage));
+
+        history.take_in(Reading {
+            pages: vec![with_an_award(listing)],
+            paged: vec![5],
+            ..Reading::default()
+        });
+        assert_eq!(history.next_page(Feed::Events, 0, 9), Some(listing));
+        assert_eq!(history.missing(Feed::Events, 0..9), []);
     }
 }

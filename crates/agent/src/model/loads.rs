@@ -424,6 +424,38 @@ impl Loads {
         })
     }
 
+    /// The draft that is to go on, if this load is only its last posting by an earlier release.
+    pub fn draft_after(&self, load: &Load) -> Option<&Draft> {
+        let draft = self.drafts.get(&load.reference)?;
+        let last_round = load.span.last_round?;
+        let goes_on = draft.load.span.last_round.is_none_or(|it| it > last_round);
+        (load.span.first_round == Some(last_round) && goes_on).then_some(draft)
+    }
+
+    /// What resuming this load would post. `None` if it is no draft, and has none to follow it.
+    pub fn to_resume(&self, load: &Load) -> Option<&Draft> {
+        if load.state == LoadState::Draft {
+            return self.drafts.get(&load.reference);
+        }
+        let is_running = load.state.is_live() && !load.cancel_requested;
+        (self.draft_after(load)).filter(|it| is_running && !it.load.cancel_requested)
+    }
+
+    /// An end as its poster is to hear of it. `expired` would free freight that the owner may yet resume.
+    pub fn as_told(&self, ended: &Load) -> Load {
+        match self
+            .draft_after(ended)
+            .filter(|it| !it.load.cancel_requested)
+        {
+            Some(draft) if ended.state == LoadState::Expired => Load {
+                id: ended.id,
+                run: ended.run,
+                ..draft.load.clone()
+            },
+            _ => ended.clone(),
+        }
+    }
+
     /// Takes a load as it is now.
     pub fn put(&mut self, load: Load) {
         let reference = load.reference.clone();
@@ -437,7 +469,8 @@ impl Loads {
         }
         // A single run may be the last posting that the earlier release made of a draft.
         let is_single = load.span.first_round == load.span.last_round;
-        if !is_single || !(load.state.is_live() || load.state.is_unsold()) {
+        let is_over = load.state == LoadState::Expired && self.draft_after(&load).is_none();
+        if !is_single || is_over || !(load.state.is_live() || load.state.is_unsold()) {
             self.drafts.remove(&reference);
         }
         if !load.state.is_live() {

@@ -8,7 +8,7 @@ use crate::{
 };
 use bulkhead_client::{Client, Error, Fate, Order, Post, Ticket};
 use bulkhead_protocol::{
-    bidder::Reply,
+    bidder::{Interest, Reply},
     limits::{LAST_RESORT_SHEETS, Quota},
     sheet::Refusal,
 };
@@ -279,7 +279,7 @@ fn a_withdrawal_without_room_needs_no_more_time_than_a_bid() {
     });
 }
 
-/// Bug 3120. Each operator is at another of the carrier's parting sheets when it closes.
+/// Each operator may be at another of the carrier's parting sheets when it closes.
 #[test]
 fn withdrawals_that_go_on_through_a_close_by_hand_on_a_slow_line_cost_no_earlier_one() {
     withdraw_through_the_close_on_a_slow_line(Arc::new(|_, reply| Some(reply)));
@@ -302,6 +302,8 @@ fn nor_if_two_cheaters_call_each_parting_sheet_sighted_at_once() {
 fn withdraw_through_the_close_on_a_slow_line(lie: Lie) {
     after_a_flood(async |exchange, _| {
         let carrier = exchange.client_hearing(CARRIER, lie).await;
+        // Otherwise each withdrawal would wait to hear of its auction.
+        carrier.auctions(0, Interest::All).await;
         let withdraw = async |auctions: Range<u32>, pause| {
             for auction in auctions {
                 let pause = exchange.world.sleep(pause);
@@ -309,20 +311,20 @@ fn withdraw_through_the_close_on_a_slow_line(lie: Lie) {
                 pause.await;
             }
         };
-        // By then the next sheet of last resort is a minute away.
+        // The next sheet of last resort is then due after the close.
         withdraw(0..50, Duration::from_secs(1)).await;
         exchange.machine(CARRIER).set_weather(Some(LinkConditions {
             delay: Duration::ZERO..Duration::from_millis(1_500),
             ..LinkConditions::CALM
         }));
         let closing = async {
-            exchange.world.sleep(Duration::from_secs(35)).await;
+            exchange.world.sleep(Duration::from_secs(28)).await;
             exchange.admin.close(WINDOW).await;
         };
-        join(withdraw(50..210, Duration::from_millis(250)), closing).await;
+        join(withdraw(50..180, Duration::from_millis(250)), closing).await;
         let wins = wins_of(exchange, &carrier).await;
         assert!(
-            wins.first() >= Some(&150),
+            wins.first() >= Some(&122),
             "a withdrawal from 10 s before the close is lost: {:?}",
             wins.first()
         );

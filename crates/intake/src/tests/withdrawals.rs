@@ -74,6 +74,13 @@ impl Trading {
         }
     }
 
+    fn without_room() -> Self {
+        let mut trading = Self::new(false, SPARE_SHEETS);
+        assert!(trading.bid(0..600));
+        assert!((0..=SPARE_SHEETS / 2).all(|_| trading.withdraw(0..1)));
+        trading
+    }
+
     /// Whether the sheet is saved.
     fn send(&mut self, number: u32, places: Range<u32>, withdrawn: bool) -> bool {
         let sheet = self.sign(number, places, withdrawn);
@@ -140,6 +147,7 @@ impl Trading {
     }
 
     fn assert_just_the_saved_and_the_overflow_count(mut self) {
+        self.bench.deliver();
         self.bench.close(0..7);
         self.saved.extend(self.overflow);
         assert_eq!(self.bench.agreed(), self.saved);
@@ -357,15 +365,13 @@ fn a_book_gets_two_parting_sheets_of_a_process_however_many_are_sighted() {
 /// Bug 3120. Its bidder repeats every sheet that has no receipt, the oldest ones too.
 #[test]
 fn the_latest_withdrawals_without_room_are_taken_at_the_close() {
-    let mut trading = Trading::new(false, 0);
-    assert!(trading.bid(0..600) && trading.withdraw(0..1));
+    let mut trading = Trading::without_room();
     let places = 1..=3 * OVERFLOW_SHEETS as u32;
     let sheets = Vec::from_iter(places.map(|it| trading.sign(TRADER, it..it + 1, true)));
     let (older, latest) = sheets.split_at(2 * OVERFLOW_SHEETS as usize);
     for sheet in sheets.iter().chain(older) {
         trading.bench.send(sheet, 0..5);
     }
-    trading.bench.deliver();
     trading.overflow = latest.iter().map(|it| trading.bench.id(it)).collect();
     trading.assert_just_the_saved_and_the_overflow_count();
 }
@@ -373,8 +379,7 @@ fn the_latest_withdrawals_without_room_are_taken_at_the_close() {
 /// Those three have not heard of the close, and nobody else answers their roll call.
 #[test]
 fn no_withdrawal_without_room_is_taken_that_came_after_the_close() {
-    let mut trading = Trading::new(false, 0);
-    assert!(trading.bid(0..600) && trading.withdraw(0..1));
+    let mut trading = Trading::without_room();
     for operator in 3..7 {
         trading.bench.nodes[operator]
             .intake

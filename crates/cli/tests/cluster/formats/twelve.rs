@@ -22,8 +22,15 @@ const RECEIVER: &str = "127.12.12.12:23799";
 /// Waits until it has the port.
 pub fn unpack(archive: &str, port: &str) -> (TcpListener, Site) {
     let prefix = format!("bulkhead-format-12-{archive}-");
-    let receiver = OnceCell::new();
-    until(|| TcpListener::bind(port).is_ok_and(|it| receiver.set(it).is_ok()));
+    // Several tests take turns, so the port may be in use for longer than any step of one may take.
+    let deadline = Instant::now() + Duration::from_secs(1_800);
+    let receiver = loop {
+        match TcpListener::bind(port) {
+            Ok(receiver) => break receiver,
+            Err(error) => assert!(Instant::now() < deadline, "{port}: {error}"),
+        }
+        thread::sleep(Duration::from_millis(100));
+    };
     // Those of an earlier copy would show this one to be an old disk.
     forget_witnesses(&prefix);
     let folder = TempDir::with_prefix(&prefix).unwrap();
@@ -31,7 +38,7 @@ pub fn unpack(archive: &str, port: &str) -> (TcpListener, Site) {
         .args(["-xf", &format!("{ARCHIVES}/{archive}.tar.xz")])
         .current_dir(&folder)
         .succeeds();
-    (receiver.into_inner().unwrap(), Site(folder))
+    (receiver, Site(folder))
 }
 
 /// These operators report, sign and finish. Gives the plan's hash.
@@ -236,6 +243,61 @@ fn assert_the_webhook_goes_on(site: &Site, shipper: &Agent, receiver: &TcpListen
         last = keys.find(|it| *it != last).unwrap();
         assert_eq!(last, next["key"]);
     }
+}
+
+/// Finding 4325. Load 102 was to run until round 99, and is in auction across the upgrade. Gives its shipper's events
+/// from then on, and the load, once that round is over.
+fn last_auction_of_a_draft(is_resumed: bool, is_sold: bool) -> (Vec<Json>, Json) {
+    let _turn = Turn::take();
+    let (_port, site) = unpack("running", RECEIVER);
+    migrate(&site, 0..7, |command| drop(command.succeeds()));
+    let _nodes = site.start(0..7);
+    site.await_all_ready();
+    let [shipper, carrier] = ["shipper", "carrier"].map(|it| Agent::at(site.path(it)));
+    let _running = [shipper.start(), carrier.start()];
+    shipper.until("/v1/status", |it| it["has_all_awards"] == true);
+    shipper.until("/v1/loads/102", |it| it["state"] == "open");
+    let drafts = shipper.until("/v1/loads?state=draft", |_| true);
+    let references = drafts["loads"].as_array().unwrap().iter();
+    let references = Json::from_iter(references.map(|it| it["reference"].clone()));
+    assert_eq!(references, json!(["203", "102"]), "a draft is not listed");
+    if is_resumed {
+        assert_eq!(shipper.ask("POST /v1/loads/resume", "[102]").1["saved"], 1);
+    }
+    if !is_sold {
+        assert_eq!(carrier.ask("DELETE /v1/rounds/10/bids", "").0, 200);
+    }
+    let events = shipper.until("/v1/events", |it| it[0].is_object());
+    let last = &events.as_array().unwrap().last().unwrap()["id"];
+    site.run("admin close lane --round 10").succeeds();
+    let load = shipper.until("/v1/loads/102", |it| {
+        it["state"] != "open" || it["run"]["round"] == 11
+    });
+    let events = shipper.until(&format!("/v1/events?after={last}"), |_| true);
+    let types = events.as_array().unwrap().iter();
+    (types.map(|it| it["type"].clone()).collect(), load)
+}
+
+#[test]
+fn a_draft_that_is_resumed_during_its_last_auction_runs_on() {
+    let (events, load) = last_auction_of_a_draft(true, false);
+    assert!(events.is_empty(), "{events:?}");
+    let expected = json!({"state": "open", "run": {"round": 11}, "span": {"last_round": 99}});
+    assert!(covers(&load, &expected), "{load}");
+}
+
+#[test]
+fn unless_that_auction_awards_it() {
+    let (events, load) = last_auction_of_a_draft(true, true);
+    assert_eq!(events, ["award.made", "load.awarded", "load.refused"]);
+    assert_eq!(load["state"], "awarded");
+}
+
+#[test]
+fn one_that_is_not_resumed_is_not_called_expired() {
+    let (events, load) = last_auction_of_a_draft(false, false);
+    assert_eq!(events, ["load.held"]);
+    assert_eq!(load["state"], "draft");
 }
 
 #[test]
