@@ -12,6 +12,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+const IF_STALLED: &str = "The bids stay saved, and five operators that can compute them are enough. \
+    If no cure is named above, go back to the release that worked, or move to a mended one";
+const IF_A_LINK_IS_POOR: &str = "Look for lost packets, a full line or small socket buffers at both ends. \
+    Or lengthen the period with `admin schedule`";
+const IF_NAMED: &str = "Results are still right. `bulkhead evidence --fetch FILE` saves the proof";
+
 /// Show how your nodes, the other operators and the rounds are doing
 ///
 /// It asks every operator for which it has the administrator's key, and fails unless all of them
@@ -39,7 +45,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let mut unready = Vec::new();
     for (operator, status) in &statuses {
-        let is_well = |status: &Status| status.is_ready() && !is_stopped(status);
         if !status.as_ref().is_some_and(is_well) {
             unready.push(operator);
         }
@@ -64,6 +69,10 @@ fn ask(operators: &Operators) -> Result<BTreeMap<OperatorId, Option<Status>>> {
     }
 }
 
+pub fn is_well(status: &Status) -> bool {
+    status.is_ready() && !is_stopped(status)
+}
+
 /// This is no part of a control node's `/ready`, for which a script may wait before it starts the
 /// workers.
 fn is_stopped(status: &Status) -> bool {
@@ -79,7 +88,7 @@ fn list(items: impl IntoIterator<Item = impl Display>) -> String {
         .join(", ")
 }
 
-fn describe(status: &Status, now: Time) -> Vec<String> {
+pub fn describe(status: &Status, now: Time) -> Vec<String> {
     let mut lines = vec![phase(status)];
     let mut line = |heading: &str, text: String| lines.push(format!("{heading:<10}{text}"));
     for waiting in &status.waiting {
@@ -166,16 +175,28 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
             for stall in &process.computing.stalls {
                 line("STALLED", describe_stall(status, &process.address, stall));
             }
+            if !process.computing.stalls.is_empty() {
+                line("", IF_STALLED.into());
+            }
         }
     }
-    for warning in links::outlooks(status)
-        .iter()
-        .filter_map(links::Outlook::warning)
-    {
-        line("POOR LINK", warning);
+    let outlooks = links::outlooks(status);
+    let poor_links = Vec::from_iter(outlooks.iter().filter_map(links::Outlook::warning));
+    for warning in &poor_links {
+        line("POOR LINK", warning.clone());
+    }
+    if !poor_links.is_empty() {
+        line("", IF_A_LINK_IS_POOR.into());
     }
     for (id, approvers) in &status.motions {
         line("motion", format!("{id}, approved by {}", list(approvers)));
+    }
+    if status.motions_awaiting_us > 0 {
+        let count = status.motions_awaiting_us;
+        line(
+            "MOTIONS",
+            format!("other operators await your approval of {count}; `admin pending` shows them"),
+        );
     }
     if status.genesis.is_some() {
         line("folders", folders(status));
@@ -185,6 +206,7 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
             "NAMED",
             format!("the log holds evidence against {}", list(&status.blamed)),
         );
+        line("", IF_NAMED.into());
     }
     lines
 }
