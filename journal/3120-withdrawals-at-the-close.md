@@ -1,5 +1,7 @@
 # Withdrawals that are taken at the close
 
+[4040](4040-withdrawals-need-no-more-time-than-bids.md) has since replaced the pause between parting sheets, and given them a model.
+
 ## The problem
 
 [One account of room](2540-one-account-of-room.md) left three ways to lose a withdrawal. Two had tests that were expected to fail.

@@ -589,3 +589,4 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [3200](3200-a-revocation-did-not-wait-for-its-tombstone.md) | A revocation just after a start did not wait for its tombstone |
 | [3201](3201-a-stopped-cluster-lost-its-ports.md) | A stopped cluster lost its ports to another |
 | [3202](3202-the-door-served-an-auditor-as-a-party.md) | The door served an auditor as a party |
+| [4201](4201-three-finds-about-loads.md) | Terms were called saved too early, a new device lacked events, and a draft was called expired |

@@ -241,7 +241,9 @@ impl History {
         let ids = ids_of_rounds(rounds.clone());
         let gaps = self.whole(feed).gaps(&ids);
         let gaps = gaps.map(|gap| round_at(gap.start)..round_at(gap.end - 1) + 1);
-        RangeSet::from_iter(gaps.chain(self.unpaged_among(feed, rounds))).into_iter().collect()
+        RangeSet::from_iter(gaps.chain(self.unpaged_among(feed, rounds)))
+            .into_iter()
+            .collect()
     }
 
     /// No listing's page has an award.
@@ -325,7 +327,10 @@ mod tests {
             ..Reading::default()
         });
         assert_eq!(history.next_page(Feed::Events, 0, 9), None);
-        assert_eq!(history.missing(Feed::Events, 0..9), Vec::from_iter(Some(5..6)));
+        assert_eq!(
+            history.missing(Feed::Events, 0..9),
+            Vec::from_iter(Some(5..6))
+        );
         assert_eq!(history.next_page(Feed::Awards, 0, 9), Some(stage));
 
         history.take_in(Reading {

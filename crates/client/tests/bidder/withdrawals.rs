@@ -337,7 +337,13 @@ fn a_withdrawal_of_a_thousand_empty_slots_reaches_a_hidden_bid() {
     withdraw_beside_a_hidden_bid(4, |fate| fate == Fate::Saved);
 }
 
-/// No operator can hold that many.
+/// Bug 3120. No operator holds that many.
+#[test]
+#[should_panic(expected = "Refused(OverWithdrawalQuota")]
+fn so_does_one_of_five_thousand() {
+    withdraw_beside_a_hidden_bid(20, |fate| fate == Fate::Saved);
+}
+
 #[test]
 fn a_withdrawal_that_has_missed_a_hidden_bid_is_not_called_saved() {
     withdraw_beside_a_hidden_bid(20, |fate| matches!(fate, Fate::Refused(_)));

@@ -508,6 +508,19 @@ fn no_cap_is_spent_on_loads_that_the_offer_does_not_suit() {
     assert_eq!((preview.matches, preview.unsuited), (10, 7));
 }
 
+/// Bug 3121. To end it takes decoys, or shows what the offer suits.
+#[test]
+#[should_panic(expected = "its only bid is on a load that it cannot win")]
+fn nor_unless_its_owner_says_so() {
+    let all = [standing(json!({"wins_max": 1}))];
+    let orders = orders_among(loads_of_all_kinds(), &all, &[]);
+    let is_suited = |it: &Order| [4, 7, 9].contains(&it.auction);
+    assert!(
+        orders.iter().any(is_suited),
+        "its only bid is on a load that it cannot win"
+    );
+}
+
 #[test]
 fn a_device_changes_only_its_own_part_of_the_backup() {
     use backup::{Contents, hashes_of};

@@ -5,13 +5,18 @@ use crate::{
     agent::{Agent, next_delivery},
     disaster::forget_witnesses,
     files_in,
-    processes::until,
     refounding::{Site, killed_and_repeated},
 };
 use serde_json::{Value as Json, json};
 use std::{
-    cell::OnceCell, collections::BTreeMap, fs, net::TcpListener, ops::Range, path::PathBuf,
+    collections::BTreeMap,
+    fs,
+    net::TcpListener,
+    ops::Range,
+    path::PathBuf,
     process::Command,
+    thread,
+    time::{Duration, Instant},
 };
 use tempfile::TempDir;
 
