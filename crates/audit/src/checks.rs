@@ -440,7 +440,7 @@ fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment) -> Res
     let cleared = record
         .results
         .iter()
-        .map(|result| (result.auction, &result.parameters));
+        .map(|result| (result.auction, result.parameters.as_slice()));
     let counted = record.publication.head.statement.auctions as usize == listed.len();
     ensure!(
         counted && own.eq(cleared),

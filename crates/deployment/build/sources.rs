@@ -27,6 +27,7 @@ const MODULES: &[&str] = &[
     "protocol/src/ledger/history",
     "protocol/src/load/carried",
     "protocol/src/load/round",
+    "protocol/src/parameters",
     "protocol/src/resting",
     "protocol/src/shards",
     "protocol/src/shuffle",

@@ -52,6 +52,7 @@ pub mod network;
 pub mod operator;
 pub mod outline;
 pub mod page;
+pub mod parameters;
 pub mod party_seal;
 pub mod receipt;
 pub mod record;

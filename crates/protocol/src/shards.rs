@@ -3,7 +3,9 @@
 //! The two numbers run over the same shards and seldom agree. So each has its own type. How many
 //! shards there are is fixed for each round when it opens.
 
-use crate::{incarnation::Scope, input_schema::InputSchema, motion::Program};
+use crate::{
+    incarnation::Scope, input_schema::InputSchema, motion::Program, parameters::Parameters,
+};
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, Shard, Window};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -125,11 +127,11 @@ impl Program {
 pub struct Routing {
     sharding: Sharding,
     form: Arc<InputSchema>,
-    listing: Arc<Vec<Vec<u64>>>,
+    listing: Arc<Vec<Parameters>>,
 }
 
 impl Routing {
-    pub fn new(sharding: Sharding, form: &InputSchema, listing: Arc<Vec<Vec<u64>>>) -> Self {
+    pub fn new(sharding: Sharding, form: &InputSchema, listing: Arc<Vec<Parameters>>) -> Self {
         let form = Arc::new(form.clone());
         Self {
             sharding,
@@ -160,12 +162,12 @@ impl Routing {
     }
 
     /// Those that a shard clears, rising, with their parameters.
-    pub fn auctions_of(&self, index: u16) -> impl Iterator<Item = (AuctionId, &Vec<u64>)> {
+    pub fn auctions_of(&self, index: u16) -> impl Iterator<Item = (AuctionId, &[u64])> {
         let parts = self.sharding.even_parts();
         let numbers = (u32::from(index % parts)..self.listing.len() as u32).step_by(parts.into());
         numbers
             .filter(move |auction| self.clearing_shard(*auction) == Some(ClearingShard(index)))
-            .map(|auction| (auction, &self.listing[auction as usize]))
+            .map(|auction| (auction, &*self.listing[auction as usize]))
     }
 }
 

@@ -19,6 +19,7 @@ use crate::{
     close::{MoveClose, Moves},
     limits::{Capacity, QuotaChoice},
     motion::{Program, Schedule, Serials},
+    parameters::Parameters,
     party_seal::PartySeals,
     schedules::Schedules,
     seal::{Seal, median_clock},
@@ -72,7 +73,7 @@ pub struct Deployment {
     pub(super) admissions: Members,
     pub(super) registrar: Registrar,
     pub(super) role_limits: BTreeMap<u8, QuotaChoice>,
-    pub(super) listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
+    pub(super) listings: BTreeMap<u64, Arc<Vec<Parameters>>>,
     /// For each round, the first auction of each group, by the group's key.
     groups: BTreeMap<u64, Arc<BTreeMap<Vec<u64>, AuctionId>>>,
     pub(super) loads: Loads,
@@ -309,7 +310,7 @@ impl Deployment {
     }
 
     /// Each auction's parameters. The list only grows, and not while the round has a seal.
-    pub fn auctions(&self, round: u64) -> &[Vec<u64>] {
+    pub fn auctions(&self, round: u64) -> &[Parameters] {
         self.listings
             .get(&round)
             .map_or(&[], |listing| listing.as_slice())
@@ -458,16 +459,17 @@ impl Deployment {
         }
     }
 
-    pub(super) fn list(&mut self, round: u64, parameters: &[Vec<u64>]) {
+    pub(super) fn list(&mut self, round: u64, parameters: &[impl AsRef<[u64]>]) {
         self.register_state_keys(round, parameters);
         let first_added = self.auctions(round).len() as AuctionId;
         for (auction, words) in (first_added..).zip(parameters) {
-            if let Some(key) = self.program_of(round).form.group_of(words) {
+            if let Some(key) = self.program_of(round).form.group_of(words.as_ref()) {
                 let groups = Arc::make_mut(self.groups.entry(round).or_default());
                 groups.entry(key).or_insert(auction);
             }
         }
-        Arc::make_mut(self.listings.entry(round).or_default()).extend_from_slice(parameters);
+        let added = parameters.iter().map(|it| Parameters::from(it.as_ref()));
+        Arc::make_mut(self.listings.entry(round).or_default()).extend(added);
     }
 
     /// A serial must never stand for two sets of circuits, so it only ever rises.

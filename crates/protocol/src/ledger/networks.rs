@@ -91,7 +91,7 @@ impl Deployment {
         };
         Some(Listed {
             auction,
-            parameters: parameters.clone(),
+            parameters: parameters.to_vec(),
             load: self.load_in(round, auction),
             reach,
         })

@@ -125,7 +125,7 @@ fn a_listing_is_refused_for_good_only_once_the_window_is_agreed() {
             deployment: 0,
             round: 0,
             first: listed.len() as u32,
-            parameters: listed[..1].to_vec(),
+            parameters: vec![listed[0].to_vec()],
         };
         enact(ledger, change)
     };

@@ -70,14 +70,14 @@ impl Ledger {
 
 impl Deployment {
     /// The keys of persistent state that these auctions would be the first to list.
-    pub fn new_state_keys<'a>(
+    pub fn new_state_keys(
         &self,
         round: u64,
-        auctions: impl IntoIterator<Item = &'a Vec<u64>>,
+        auctions: impl IntoIterator<Item = impl AsRef<[u64]>>,
     ) -> BTreeSet<Vec<u64>> {
         let keys = auctions.into_iter();
         let form = &self.program_of(round).form;
-        keys.filter_map(|parameters| form.key_of(parameters))
+        keys.filter_map(|parameters| form.key_of(parameters.as_ref()))
             .filter(|key| !self.state_keys.listed.contains(key))
             .collect()
     }
@@ -169,7 +169,8 @@ impl Deployment {
         };
         work::charge(Work::Lookup, self.auctions(round).len() + added.len());
         let mut keys = BTreeSet::new();
-        for parameters in self.auctions(round).iter().chain(added) {
+        let listed = self.auctions(round).iter().map(|it| &**it);
+        for parameters in listed.chain(added.iter().map(Vec::as_slice)) {
             let mut key = Vec::new();
             for key_word in key_words {
                 // Bits that the program never sees must not make one key pass for two.
@@ -189,7 +190,7 @@ impl Deployment {
         )
     }
 
-    pub(super) fn register_state_keys(&mut self, round: u64, auctions: &[Vec<u64>]) {
+    pub(super) fn register_state_keys(&mut self, round: u64, auctions: &[impl AsRef<[u64]>]) {
         let new_keys = self.new_state_keys(round, auctions);
         if !new_keys.is_empty() {
             Arc::make_mut(&mut self.state_keys).listed.extend(new_keys);

@@ -78,7 +78,7 @@ impl LocalShard {
     }
 
     /// This shard's auctions with their parameters, as far as they are listed.
-    pub fn listing<'a>(&self, view: &'a FeedState, round: u64) -> Vec<(AuctionId, &'a Vec<u64>)> {
+    pub fn listing<'a>(&self, view: &'a FeedState, round: u64) -> Vec<(AuctionId, &'a [u64])> {
         let deployment = view.deployment(self.deployment);
         let Some(routing) = deployment.routing(round) else {
             return Vec::new();
@@ -86,7 +86,7 @@ impl LocalShard {
         let all = deployment.auctions(round);
         routing
             .auctions_of(self.index)
-            .map(|(number, _)| (number, &all[number as usize]))
+            .map(|(number, _)| (number, &*all[number as usize]))
             .collect()
     }
 

@@ -171,7 +171,7 @@ fn check_keys(auctions: &[Listing], deployment: &Deployment, interface: &Interfa
             whole_round.push(Listing {
                 round,
                 auction,
-                parameters: parameters.clone(),
+                parameters: parameters.to_vec(),
             });
         }
         whole_round.extend_from_slice(added);

@@ -304,7 +304,11 @@ fn open_rounds_keep_the_old_key_and_its_pads_but_their_outputs_are_for_the_new()
             deployment: 0,
             round,
             first: 0,
-            parameters: ledger.deployments()[0].auctions(0).to_vec(),
+            parameters: ledger.deployments()[0]
+                .auctions(0)
+                .iter()
+                .map(|it| it.to_vec())
+                .collect(),
         };
         ledger.apply(&motion(&ledger, listing)).unwrap();
         let shard = window(round).shard(0);

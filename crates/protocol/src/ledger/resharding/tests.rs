@@ -80,7 +80,7 @@ fn the_backlog_does_not_pass_a_shard_that_has_ended_without_its_voucher() {
 #[test]
 fn fewer_shards_must_have_room_for_what_is_listed_ahead() {
     let mut ledger = ledger(2);
-    let auction = ledger.deployments()[0].auctions(0)[0].clone();
+    let auction = ledger.deployments()[0].auctions(0)[0].to_vec();
     let listing = Change::List {
         deployment: 0,
         round: 5,

@@ -663,9 +663,9 @@ fn listed(local: &LocalShard, window: Window) -> Option<Vec<Auction>> {
 }
 
 fn auctions_of(local: &LocalShard, view: &FeedState, window: Window) -> Vec<Auction> {
-    let auction = |(number, parameters): (_, &Vec<u64>)| Auction {
+    let auction = |(number, parameters): (_, &[u64])| Auction {
         number,
-        parameters: parameters.clone(),
+        parameters: parameters.to_vec(),
         ..Auction::default()
     };
     local

@@ -84,7 +84,7 @@ fn the_old_clusters_signatures_count_only_for_the_rounds_that_are_kept() {
             deployment: 0,
             round: 2,
             first: listed.deployments()[0].auctions(2).len() as u32,
-            parameters: old.deployments()[0].auctions(0).to_vec(),
+            parameters: old.deployments()[0].auctions(0).iter().map(|it| it.to_vec()).collect(),
         };
         listed.apply(&motion(&listed, list)).unwrap();
         let outcome = sheet(&old, header).inspect(&listed).and_then(verify);

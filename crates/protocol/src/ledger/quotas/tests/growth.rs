@@ -1,12 +1,11 @@
-//! Open bugs in what a ledger costs as it grows. Each test asks for what should happen, and is expected to fail.
+//! What a ledger costs as it grows. The tests of open bugs ask for what should happen, and are expected to fail.
 
 use super::*;
 use crate::motion::Bidder;
 use bulkhead_primitives::{Digest, SecretKey, codec};
 
-/// Finding 1379. A node's readers hold the ledger from before each motion.
+/// A node's readers hold the ledger from before each motion.
 #[test]
-#[should_panic(expected = "each motion copies the whole listing")]
 fn a_listing_in_many_motions_takes_linear_work() {
     let mut ledger = ledger(1);
     let mut copied = 0;
