@@ -11,13 +11,14 @@ use crate::{
     record::EncodedRecord,
     voucher_store::{Need, page_in},
 };
-use bulkhead_host::{DiskError, Latest, TokenBucket};
+use bulkhead_host::{Answers, DiskError, Fetcher, InOrder, Latest, Overlap, TokenBucket};
 use bulkhead_primitives::{AuctionId, OperatorId, Party, Window};
 use bulkhead_protocol::{
     timing,
     voucher::{self, PAGE_RECIPIENTS, VoucherExcerpt, VoucherPage},
 };
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rand::RngExt;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,7 +36,7 @@ const REMOTE_PAUSE: Duration = Duration::from_secs(20);
 pub struct Inboxes {
     pub questions: Latest<BTreeMap<OperatorId, (Window, u32)>>,
     /// `None` says that the peer lacks the voucher.
-    pub answers: Latest<BTreeMap<OperatorId, (Window, Option<VoucherPage>)>>,
+    pub answers: Answers<(Window, Option<VoucherPage>)>,
 }
 
 /// Sends peers the pages that they ask for. A question is dropped if its asker is in debt.
@@ -148,45 +149,40 @@ async fn from_peers(records: &Records, window: Window) -> Option<Vec<VoucherPage
 
 async fn page_from_peers(records: &Records, window: Window, number: u32) -> Option<VoucherPage> {
     let committee = records.roster.committee();
-    let answers = &records.voucher_transfer.answers;
-    let mut lacking = BTreeSet::new();
-    let mut pause = timing::HEDGE;
-    loop {
-        for peer in committee.peers(records.me) {
-            if !lacking.contains(&peer) {
-                records.tell(peer, RecordMessage::WantVoucherPage(window, number));
+    let lacking = &Mutex::new(BTreeSet::new());
+    // The first to be checked is most likely true, so the others wait.
+    let checking = &tokio::sync::Mutex::new(());
+    let fetch = InOrder {
+        sources: committee.peers(records.me).collect(),
+        overlap: Overlap::AllAtOnce,
+        pause: timing::RETRY,
+        attempt: |lap: u32, peer| async move {
+            if lacking.lock().contains(&peer) {
+                return None;
             }
-        }
-        let mut overdue = records.host.sleep(pause);
-        while lacking.len() < committee.size() - 1 {
-            tokio::select! {
-                biased;
-                () = &mut overdue => break,
-                () = answers.until(|answers| !answers.is_empty()) => {}
-            }
-            for (peer, (about, page)) in answers.update(std::mem::take) {
-                if about != window {
-                    continue;
-                }
-                let Some(page) = page else {
-                    lacking.insert(peer);
-                    continue;
-                };
-                if let Some(page) = verified(records, window, number, page).await {
-                    return Some(page);
-                }
-            }
-        }
+            let patience = timing::RESEND_MAX.min(timing::HEDGE * 2u32.saturating_pow(lap - 1));
+            let answers = records.voucher_transfer.answers.expect(peer);
+            records.tell(peer, RecordMessage::WantVoucherPage(window, number));
+            let answer = answers.next_if(|(about, page)| {
+                *about == window && page.as_ref().is_none_or(|it| it.number == number)
+            });
+            let (_, Some(page)) = records.host.timeout(patience, answer).await? else {
+                lacking.lock().insert(peer);
+                return None;
+            };
+            let _turn = checking.lock().await;
+            verified(records, window, number, page).await
+        },
+    };
+    let is_hopeless = || {
         // With us they are a quorum, and the others may be silent for good.
-        if lacking.len() + 1 >= committee.quorum() {
-            return None;
-        }
+        let is_lacked = lacking.lock().len() + 1 >= committee.quorum();
         // Peers whose cold stores fail are silent too. Nothing waits for the record, so nothing may for this.
-        if records.archive.is_lost(window) {
-            return None;
-        }
-        pause = timing::RESEND_MAX.min(2 * pause);
-    }
+        is_lacked || records.archive.is_lost(window)
+    };
+    Fetcher::new(&records.host, &fetch)
+        .run_until(is_hopeless)
+        .await
 }
 
 pub(crate) async fn verified(
