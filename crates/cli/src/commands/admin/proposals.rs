@@ -9,6 +9,7 @@ use bulkhead_primitives::{Digest, OperatorId, Party};
 use bulkhead_protocol::{
     ledger::Ledger,
     motion::{Change, Motion},
+    roster::RosterChange,
 };
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -278,6 +279,20 @@ pub(super) fn summary(ledger: &Ledger, change: &Change) -> String {
         Change::Auditor { key, is_named } => match is_named {
             true => format!("let the key {key} read the log and every record, as an auditor"),
             false => format!("dismiss the auditor {key}"),
+        },
+        Change::Roster(change) => match &**change {
+            RosterChange::Root { operator, root, .. } => {
+                format!("give {operator} the root key {root}")
+            }
+            RosterChange::Replace {
+                operator,
+                key,
+                root,
+                addresses,
+            } => format!(
+                "give the place of {operator} to the key {key}, with the root key {root}, at {}",
+                addresses.control
+            ),
         },
         other => format!("{other:?}"),
     };
