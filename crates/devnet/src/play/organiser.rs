@@ -54,7 +54,9 @@ impl Play {
             })
             .await?;
         let deployment = self.admin.deployment(&self.program.name).await;
-        if let Some(bids) = self.expected_bids {
+        // A late slice's motion would take the serial that the conductor needs for the quotas.
+        let conducts = script.company().is_none_or(|it| it.conducts());
+        if let Some(bids) = self.expected_bids.filter(|_| conducts) {
             self.admin
                 .change(Change::Expect { deployment, bids })
                 .await?;
