@@ -9,6 +9,8 @@ The last run ([3100](3100-nation-under-real-quotas.md)) shared its hosts with a 
    The simulator's stalls are a guess at these VMs. It takes 63 workers of two cores, and 64 players, since one of 48 lost bids.
 3. **Written after that run had stopped: was it our 16 cores, or the tunnel?** A VM of two cores left its worker half of one. So the same on VMs of four cores, with our processes held to two, as if a network card did the tunnel's work.
 4. **What does question 1's run give on the final code**, with 64 players? It takes the same machines as question 3.
+5. **Do 1,000 separate machines clear Region, with every result right, in 10 s?** As [before](3100-nation-under-real-quotas.md), it takes 980 workers of one core, seven control nodes and thirteen players.
+6. **Does Region's whole flow keep up in rounds of 10 s, and what does Region take with one core for each worker?** Both need 32 cores that nothing else uses, so they get one machine of that size.
 
 ## The method
 `nation.py --seed 7304 --rounds 4`, in rounds of 120 s whose last 30 s keep their real pace: 100,000 connected parties, 50,000 posted loads and 10 million bids a round, under the default quotas for rounds of 600 s.
@@ -70,3 +72,41 @@ No line was over a fifth full, and no disk over 6% busy. So the machines mostly 
 - **The kill.** The shard moved after 1.0 s. The spare read its mirror for 4.6 s, and recovered for 3.1 s more. The close moved by 14.6 s, and no bid was lost.
   The spare then cleared in 5.8 s, while it made 169 million triples and checked two old records. Another shard was later still, because of its VM.
 - No healthy worker was silent for over 1.1 s, and no shard moved without cause.
+
+## On 16 cores an operator, beside two liars
+Both runs had 3d579b61's code, with a few more lines in the logs, and 64 players. **On VMs of two cores the first round did not end**: [4111](4111-lag-is-no-death.md#on-real-machines-the-moves-ended-and-the-stop-did-not) says why.
+
+The table is of VMs of four cores, with our processes held to two of them. Its shares and its limit count all four. On two, a worker's processor time takes 1.25 to 1.4 s, so the limit is 1.4 to 1.6 s. Every result was right.
+
+| | first round | second | third | fourth, with the kill |
+| --- | --- | --- | --- | --- |
+| **from the close to the last party, s** | **6.73** | **4.53** | **4.19** | **52.53** |
+| the limit, s, and the multiple of it | 1.23; 5.5 | 1.23; 3.7 | 1.23; 3.4 | 1.80; 29.1 |
+| a usual worker's exchanges, MB and CPU-s | 35, 72, 2.8 | 35, 65, 2.8 | 35, 66, 2.5 | 35, 99, 6.5 |
+| the least time for each, s | 1.05, 0.41, 0.70 | 1.05, 0.37, 0.69 | 1.05, 0.38, 0.63 | 1.05, 0.57, 1.62 |
+| a worker sealed: half, 90%, last | 0.21, 0.57, 0.78 | 0.16, 0.28, 0.28 | 0.08, 0.28, 0.28 | 0.18, 0.19, 0.28 |
+| a worker agreed on the bids: half, 90%, last | 0.97, 0.99, 1.25 | 0.40, 0.47, 0.74 | 0.34, 0.41, 0.46 | 0.50, 0.55, 1.02 |
+| a worker computed: half, 90%, last | 3.40, 4.85, 4.89 | 2.95, 3.38, 3.43 | 2.60, 3.00, 3.02 | 10.90, 18.86, 18.96 |
+| a worker answered all its parties: half, 90%, last | 5.47, 5.65, 6.12 | 3.97, 4.10, 4.27 | 3.60, 3.71, 3.74 |  |
+| a machine's parties all had results: half, 90%, last | 5.98, 6.36, 6.73 | 4.19, 4.46, 4.53 | 3.95, 4.09, 4.19 | 52.17, 52.36, 52.53 |
+| a party's results: typical, slowest 1% | 5.56, 6.25 | 3.90, 4.21 | 3.51, 3.84 | 51.87, 52.23 |
+| a bid's receipts: typical, slowest 1% | 0.15, 2.02 | 0.15, 3.58 | 0.15, 0.88 | 0.14, 1.16 |
+| bids whose receipts took over 0.5 s, due early, in the last 30 s, in the last 3 s | 0; 4,672; 668,487 | 561,833; 0; 536,180 | 54,169; 11; 287,253 | 59,468; 0; 286,046 |
+| bids unsaved; of those, due 1 s or more before the close | 489; 0 | 0; 0 | 0; 0 | 29,142; 2,272 |
+| the close moved by, s | 0.0 | 0.0 | 0.0 | 0.0 |
+| rush: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 19, 10, 34, 0, 5, 32%; 8, 3% | 18, 9, 34, 0, 4, 34%; 6, 3% | 19, 7, 35, 0, 2, 36%; 7, 3% | 19, 7, 36, 0, 2, 35%; 7, 4% |
+| agreeing: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 15, 5, 21, 0, 4, 54%; 15, 1% | 13, 5, 17, 0, 4, 61%; 2, 2% | 12, 4, 16, 0, 3, 65%; 2, 2% | 12, 4, 20, 0, 2, 62%; 2, 1% |
+| clearing: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 16, 4, 19, 0, 5, 55%; 16, 0% | 20, 6, 21, 0, 4, 50%; 17, 0% | 21, 5, 21, 0, 3, 51%; 19, 0% | 11, 4, 29, 0, 3, 52%; 4, 3% |
+| delivery: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 16, 9, 19, 1, 5, 51%; 21, 3% | 19, 11, 19, 1, 2, 47%; 18, 4% | 19, 11, 20, 1, 2, 48%; 17, 3% | 6, 3, 25, 1, 2, 63%; 0, 6% |
+| a usual shard, s: computing, hops, waiting longer for peers, for triples | 0.44, 1.05, 0.74, 0.00 | 0.47, 1.05, 0.80, 0.00 | 0.47, 1.05, 0.54, 0.00 | 1.76, 1.05, 7.48, 0.00 |
+| a usual shard: bids against the mean, exchanges, stolen from its slowest machine | 0.98, 35, 5% | 1.01, 35, 0% | 0.98, 35, 9% | 0.99, 35, 5% |
+| the last shard, s: computing, hops, waiting longer for peers, for triples | 0.59, 1.05, 1.94, 0.14 | 0.57, 1.05, 1.15, 0.00 | 0.30, 1.05, 1.13, 0.00 | 2.12, 1.05, 15.08, 0.00 |
+| the last shard: bids against the mean, exchanges, stolen from its slowest machine | 0.98, 35, 0% | 1.04, 35, 0% | 0.98, 35, 1% | 0.99, 35, 12% |
+| the last player: half and 99% of its parties, s; stolen from it | 5.59, 6.19; 4% | 4.03, 4.26; 24% | 3.65, 3.91; 0% | 52.10, 52.30; 5% |
+
+- **The first three rounds count**: every timely bid was saved, and no close moved. They miss both targets.
+- **Half the cores were no slower.** A worker uses 1.1 cores in the rush and in the clearing, and the rest of a VM went to its tunnel. Liars give receipts and seals, so here the slowest two of seven are not waited for until the clearing.
+- **Slow receipts are of two kinds.** Most were due in the last 3 s, when a pressed worker puts off its signatures. The others were due in a round's first 15 s, or 40 s in the second round, which fills the reserve of triples for a burst. All parties then fetch their listings too.
+- **The kill was the hardest case that we found: 52 s, and 2,272 timely bids lost.** Since the liars serve, the shard moved only after 6 s, and the close stood. But no clearing can do without the fifth honest operator.
+  Its other workers took 2.8 s to get the lost worker's bids from their peers, and then 7 s to compute. The spare had one thread for its links and its intake, and took 14 s for its mirror and 19 s more for the sealed books, while it checked three old records.
+  The lost bids were due in the last 1.4 s, at six of that shard's eight players, whose parties had all just lost a link. We did not trace them.

@@ -1,0 +1,28 @@
+# Tidewater, Region and the deeper rules
+
+## Against 4760f03e, shortly before aa7379d8
+One quiet machine of 32 cores, two liars, and three runs of each in turn. Only the new code had real quotas. Every result was right, and no bid was unsaved.
+
+| | 4760f03e | new |
+| --- | --- | --- |
+| Tidewater's results, p99, ms | 1,198; 1,205; 1,219 | 1,174; 1,161; 1,191 |
+| its receipts, p99, ms | 350; 354; 351 | 179; 179; 181 |
+| its processor time, s | 105; 112; 105 | 121; 116; 121 |
+| Region's results, p99, ms | 1,931; 1,862; 1,954 | 1,986; 1,909; 2,024 |
+| its receipts, p99, ms | 370; 372; 370 | 194; 191; 477 |
+| its processor time, s | 515; 498; 481 | 484; 501; 492 |
+
+## `capacity` and `market`
+`benchmarks/run.py --once --cases 60ms-RULE-lying` at 3d579b61, on a quiet machine of 32 cores without AVX-512, on new seeds. No older commit ran beside it. Every result was right, and no bid was unsaved.
+In `capacity`'s third run and `market`'s second, the host withheld 355 and 227 s of processor time.
+
+| | results, p99, ms | exchanges | the limit: those and six hops, s | receipts, p99, ms | processor time, s | sent, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `capacity` | 5,149; 4,755; 5,005 | 111; 104; 104 | 3.5; 3.3; 3.3 | 180; 180; 208 | 641; 615; 736 | 3,013; 3,128; 2,563 |
+| `market` | 5,108; 5,296; 4,985 | 108; 107; 107 | 3.4 | 186; 506; 184 | 721; 720; 623 | 2,956; 2,741; 3,117 |
+
+**Both miss the target of 4 s**, at 1.5 times their limit. With 131 exchanges they took 5.7 and 6.4 s. The hops leave 0.6 to 0.7 s for all else, and that takes 1.4 to 1.9 s here, where seven operators share the cores.
+
+## What the page of figures had before
+These are of 7954e6a6 against 5a4d5fe7, and were not run again: `fleet` took 4.94 s with 105 exchanges, and `freight` with 40 carriers 5.72 s with 110.
+The whole page, with its comparisons against 8b2c8d8 and from 7 to 112 workers, is `docs/performance.md` at aa7379d8.
