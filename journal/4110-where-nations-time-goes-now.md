@@ -110,3 +110,53 @@ The table is of VMs of four cores, with our processes held to two of them. Its s
 - **The kill was the hardest case that we found: 52 s, and 2,272 timely bids lost.** Since the liars serve, the shard moved only after 6 s, and the close stood. But no clearing can do without the fifth honest operator.
   Its other workers took 2.8 s to get the lost worker's bids from their peers, and then 7 s to compute. The spare had one thread for its links and its intake, and took 14 s for its mirror and 19 s more for the sealed books, while it checked three old records.
   The lost bids were due in the last 1.4 s, at six of that shard's eight players, whose parties had all just lost a link. We did not trace them.
+
+## The second table: 1680818f, on 32 cores an operator
+This is question 4, with 64 players and two operators dead. It has the mends of [4111](4111-lag-is-no-death.md), but not the later reshaping of the workers. Every result was right.
+It took three starts. In the first, the slices of the load raced to tell the operators what to expect, and one failed, so now only one tells them. The second was our slip: the old nodes were still running.
+The machines of questions 2 to 4 took 385 core-hours.
+
+| | first round | second | third | fourth, with the kill |
+| --- | --- | --- | --- | --- |
+| **from the close to the last party, s** | **5.64** | **4.83** | **5.55** | **34.24** |
+| the limit, s, and the multiple of it | 1.23; 4.6 | 1.23; 3.9 | 1.23; 4.5 | 1.23; 27.8 |
+| a usual worker's exchanges, MB and CPU-s | 35, 68, 3.0 | 35, 65, 2.9 | 35, 66, 3.0 | 35, 67, 2.9 |
+| the least time for each, s | 1.05, 0.39, 0.75 | 1.05, 0.37, 0.74 | 1.05, 0.38, 0.74 | 1.05, 0.38, 0.72 |
+| a worker sealed: half, 90%, last | 0.31, 0.41, 0.61 | 0.11, 0.21, 0.21 | 0.11, 0.31, 0.31 | 27.51, 27.61, 27.61 |
+| a worker agreed on the bids: half, 90%, last | 0.69, 0.76, 1.08 | 0.33, 0.38, 0.69 | 0.46, 0.52, 1.12 | 27.70, 27.75, 27.81 |
+| a worker computed: half, 90%, last | 3.18, 4.44, 4.49 | 2.68, 3.41, 3.46 | 3.03, 4.15, 4.23 | 29.80, 32.03, 32.11 |
+| a worker answered all its parties: half, 90%, last | 4.78, 4.88, 5.24 | 4.00, 4.20, 4.26 | 4.82, 4.96, 5.23 | 33.14, 33.40, 33.44 |
+| a machine's parties all had results: half, 90%, last | 5.27, 5.51, 5.64 | 4.30, 4.45, 4.83 | 5.08, 5.38, 5.55 | 33.13, 33.39, 34.24 |
+| a party's results: typical, slowest 1% | 4.86, 5.36 | 3.91, 4.62 | 4.70, 5.37 | 32.65, 33.59 |
+| a bid's receipts: typical, slowest 1% | 0.15, 2.38 | 0.16, 2.21 | 0.16, 2.65 | 0.16, 24.67 |
+| bids whose receipts took over 0.5 s, due early, in the last 30 s, in the last 3 s | 423; 22,762; 578,637 | 246,440; 4; 419,637 | 31,303; 1,431; 607,005 | 222,399; 8; 400,695 |
+| bids unsaved; of those, due 1 s or more before the close | 1,567; 0 | 0; 0 | 1,893; 0 | 0; 0 |
+| the close moved by, s | 0.0 | 0.0 | 0.0 | 27.2 |
+| rush: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 21, 13, 33, 0, 6, 26%; 9, 5% | 20, 11, 34, 0, 4, 31%; 6, 5% | 21, 10, 33, 0, 5, 31%; 6, 5% | 21, 9, 34, 0, 4, 31%; 6, 5% |
+| agreeing: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 14, 6, 21, 0, 7, 52%; 9, 2% | 15, 6, 19, 0, 3, 56%; 2, 3% | 11, 4, 18, 0, 7, 59%; 2, 2% | 5, 3, 18, 0, 3, 72%; 2, 0% |
+| clearing: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 16, 6, 21, 0, 5, 52%; 16, 0% | 19, 7, 22, 0, 4, 49%; 17, 0% | 17, 6, 20, 0, 5, 52%; 15, 0% | 16, 5, 23, 0, 2, 55%; 13, 0% |
+| delivery: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 18, 11, 16, 1, 4, 50%; 16, 4% | 20, 12, 20, 1, 4, 44%; 17, 3% | 18, 10, 18, 1, 5, 49%; 14, 3% | 20, 9, 25, 0, 3, 43%; 18, 1% |
+| a usual shard, s: computing, hops, waiting longer for peers, for triples | 0.36, 1.02, 0.71, 0.15 | 0.48, 1.05, 0.70, 0.00 | 0.46, 1.05, 0.88, 0.00 | 0.41, 1.05, 0.55, 0.00 |
+| a usual shard: bids against the mean, exchanges, stolen from its slowest machine | 1.00, 35, 1% | 1.01, 35, 1% | 0.98, 35, 0% | 0.99, 35, 2% |
+| the last shard, s: computing, hops, waiting longer for peers, for triples | 0.56, 1.05, 1.99, 0.05 | 0.54, 1.05, 1.45, 0.00 | 0.46, 1.05, 2.02, 0.00 | 0.59, 1.05, 2.64, 0.00 |
+| the last shard: bids against the mean, exchanges, stolen from its slowest machine | 1.00, 35, 38% | 0.99, 35, 4% | 1.04, 35, 47% | 1.02, 35, 12% |
+| the last player: half and 99% of its parties, s; stolen from it | 4.78, 5.23; 0% | 4.65, 4.77; 65% | 5.16, 5.35; 41% | 33.62, 33.82; 57% |
+
+- **The first three rounds count**: every timely bid was saved, and neither a close nor a shard moved. They miss both targets, and are no faster than the first table's. Nothing on the path from the close to the results had changed.
+- **The unsaved bids were all one player's**, whose VM lost 44 and 34% of its time to its host. They were due in the last 0.44 and 0.63 s.
+- **The kill lost no bid, and moved the close by 27 s**, against 15 s before. The spare took 4.2 s for its mirror and 11.3 s more to recover the round's intake. Its VM had lost 35% in the rush.
+
+## What still stands in the way
+The figures are of the second table's first three rounds, worst first.
+
+| | what shows it | what might remove it |
+| --- | --- | --- |
+| **Even a usual shard ends too late** | Half of the workers had computed after 2.7 to 3.2 s, which leaves nothing of the 3 s. Its clearing is 1.05 s of hops, 0.7 to 0.9 s of waiting for the slowest peer, and 0.4 to 0.5 s of computing | fewer exchanges, since each costs 50 ms here and not 30 |
+| **One slow VM of 40 holds up everybody** | The last shard ended 0.8 to 1.3 s after the usual one, with 1.5 to 2.0 s of waiting for peers. In rounds 1 and 3 its slowest VM lost 38 and 47%. In round 2 it lost 4%, and we found no cause | machines of one's own; or releasing each shard's results without the others', which changes what an operator signs |
+| **Delivery** | The typical party had its results 0.4 to 0.5 s after the last shard, and the last party 0.8 to 0.9 s later. The last player lost 65 and 41% in rounds 2 and 3. A worker lost 450 to 990 packets a second then | Neither design of [3101](3101-whose-time-the-delivery-is.md) was built. The workers are half idle then, so we expect little from cutting extracts ahead |
+| **Receipts in the rush** | 420,000 to 610,000 bids of the last 3 s waited over 0.5 s. Our processes used 21% of a VM then, the kernel 10 to 13% and the tunnel 33% | a network card; checking signatures on another thread |
+| **Receipts early in a round** | 246,000 bids of round 2's first 35 s waited as long, while the reserve of triples was filled and all parties fetched their listings | filling it more slowly |
+| **A spare takes 15 to 50 s** | the three kills above | keeping its mirrors parsed, and checking old records only after the round |
+| **Starved workers are dialled to a stop** | question 2's run, and an expected failure in `redialling.rs` | a budget for a bidder's calls near a close |
+
+The last column is untried.
