@@ -6,6 +6,7 @@ use crate::{A_WHILE, exchange::*, redialling::owners, set_reserves, test_with};
 use bulkhead_client::{Client, Fate, Focus};
 use bulkhead_primitives::{OperatorId, Party, Time};
 use bulkhead_protocol::{
+    bidder::Interest,
     limits::Quota,
     motion::{Bidder, Change, Schedule},
 };
@@ -195,6 +196,37 @@ fn starved_workers_do_not_keep_handing_their_shards_to_each_other() {
             assert!(moves <= 2 * 5, "shards moved {moves} times");
         });
     }
+}
+
+fn starve_the_other_five(is_listing_read: bool) {
+    for slower_by in [3_000, 12_000] {
+        in_a_rush(0, async |rush| {
+            let workers = owners(&rush.exchange).await;
+            if is_listing_read {
+                join_all(rush.carriers.iter().map(|it| it.auctions(0, Interest::All))).await;
+            }
+            rush.take_two_down().await;
+            let fault = async {
+                rush.at(-25_000).await;
+                workers.iter().for_each(|it| it.slow_down(slower_by));
+                rush.at(10_000).await;
+                workers.iter().for_each(|it| it.slow_down(1));
+            };
+            rush.bid_during(fault).await;
+        });
+    }
+}
+
+#[test]
+fn with_two_down_the_other_workers_are_starved() {
+    starve_the_other_five(true);
+}
+
+/// Each bid then waits for the workers' answer before it is signed.
+#[test]
+#[should_panic(expected = "left: Refused(Late)")]
+fn and_their_carriers_have_yet_to_look_the_auctions_up() {
+    starve_the_other_five(false);
 }
 
 #[test]

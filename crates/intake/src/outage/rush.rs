@@ -11,6 +11,9 @@ use bulkhead_primitives::{Instant, Time};
 use bulkhead_protocol::timing;
 use std::time::Duration;
 
+/// From one [probe of the disk](Outages::is_disk_probe_due) to the next.
+const PROBE_TICKS: u64 = 10;
+
 /// The rush before the present close.
 #[derive(Default)]
 pub(super) struct Rush {
@@ -31,6 +34,38 @@ impl Outages {
     /// What [`Self::rush_left`] gave in an earlier process.
     pub fn recall_rush(&mut self, close: Time, left: Duration) {
         self.rush.recalled = Some((close, left));
+    }
+
+    pub fn is_rush_near(&self) -> bool {
+        self.clock + timing::OUTAGE_AFTER + self.least_time >= self.close
+    }
+
+    /// Each second of the rush is journaled, so that a restart costs only the time that it takes. Towards the end
+    /// so is each heartbeat, which shows a disk that hangs before a grant waits for it. The last moments are left
+    /// free for the seal.
+    pub fn is_disk_probe_due(&self, ticks: u64) -> bool {
+        let Outages {
+            clock,
+            close,
+            least_time,
+            ..
+        } = *self;
+        let is_in_rush =
+            clock + least_time >= close && clock + timing::OUTAGE_SUSPECTED_AFTER < close;
+        let period = if clock + timing::OUTAGE_AFTER < close {
+            PROBE_TICKS
+        } else {
+            timing::RUSH_HEARTBEAT_TICKS.into()
+        };
+        is_in_rush && ticks.is_multiple_of(period)
+    }
+
+    /// Whether we know that a quorum has taken bids all through the rush, and up to its end.
+    pub(super) fn is_rush_whole(&self, situation: Situation) -> bool {
+        let end = self.close_instant().max(self.doubted_clock_at);
+        let steady = self.steady();
+        steady.is_some_and(|it| self.covers_rush(Some(it.since)))
+            && self.has_touch_lasted(end, situation)
     }
 
     /// When the close comes or came, by our own clock.
@@ -73,7 +108,7 @@ impl Outages {
 
     /// For how long the shard must take bids from now on.
     pub(super) fn owed(&self, situation: Situation) -> Duration {
-        if self.is_proposal_bare {
+        if self.proposing.is_proposal_bare {
             return self.least_time;
         }
         let overrun = (self.steady_since().unwrap_or(self.now)).since(self.close_instant());

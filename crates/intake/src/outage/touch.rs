@@ -113,6 +113,37 @@ impl Outages {
         quorum.map(|it| it.since)
     }
 
+    /// The latest stretch in which we were both ready and in touch. Only that time counts towards a rush.
+    pub(super) fn steady(&self) -> Option<Stretch> {
+        let quorum = self.touch.quorum?;
+        let since = quorum.since.max(self.ready_since?);
+        Some(Stretch { since, ..quorum })
+    }
+
+    /// `None` unless we still are.
+    pub(super) fn steady_since(&self) -> Option<Instant> {
+        self.in_touch_since().and(self.steady()).map(|it| it.since)
+    }
+
+    pub fn note_lag(&mut self, lag: Duration) {
+        self.touch.lag += lag;
+    }
+
+    pub(super) fn explain_loss_of_touch(&self, situation: Situation) {
+        let silences = self.heard.values().map(|(at, _)| self.now.since(*at));
+        let inabilities = self.heard.values().map(|(_, last)| last.unable_for);
+        tracing::info!(
+            shard = %situation.seat.shard,
+            time_left = ?self.time_left(),
+            appeal_open_for = ?situation.appeal_open_for,
+            unable_for = ?self.unable_for(situation),
+            lag = ?self.touch.lag,
+            peers_silent_for = ?Vec::from_iter(silences),
+            peers_unable_for = ?Vec::from_iter(inabilities),
+            "out of touch with a quorum"
+        );
+    }
+
     pub(super) fn follow_touch(&mut self, situation: Situation) {
         if situation.is_recovering {
             self.touch.quorum = None;
