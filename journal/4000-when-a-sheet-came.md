@@ -44,6 +44,7 @@ No message changed, and the rule is the one that `tails.rs` models: the last wor
 It holds nothing back but for its own flush, which keeps it from signing one version twice. Two things still need an answer from the workers before a sheet can be signed: a process's first range in a round,
 and an auction that it has not looked up. With workers 3,000 times slower, bids for such auctions that were due up to 1 s before the close were refused, and with the listing read none was, even at 12,000.
 `and_their_carriers_have_yet_to_look_the_auctions_up` is expected to fail. A device that must first take the range over from another lost requests of up to 1 s before the close on real processes.
+Two such devices also outbid each other's appeals 30 to 60 times a second during an outage, since `attempt.rs` appeals anew at once. A random, doubling pause should end that, and was not built.
 
 ## Figures
 

@@ -30,4 +30,4 @@ A profile is flat: switching threads takes a tenth, and so do the flush, sending
 | 80 ms in the last 30 s too | It saves 2 s a round among seven operators, and ticks no longer fall on beats. Region's receipts take 191 to 194 ms as it is |
 | **Leave it** | Chosen |
 
-**The two targets conflict, and that of 0.4 times the processor time stays missed.** Even the long beat would leave the calm at about 0.6 times. Receipts under 200 ms cost a worker 1.5% of a core, outside the rush that sets its size.
+**The two targets conflict, and that of 0.4 times the processor time stays missed.** Even the long beat would leave the calm at about 0.85 times. Receipts under 200 ms cost a worker 1.5% of a core, outside the rush that sets its size.
