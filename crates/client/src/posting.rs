@@ -167,16 +167,7 @@ impl Client {
         let calendar = self.known_calendar().ok_or(Error::Unanswered)?;
         let check = |post: &Post| self.draft_post(&calendar, post.clone(), seen).map(drop);
         all_or_complaints(posts.iter().map(check))?;
-        let window = calendar.open;
-        let quota = self
-            .strict_quota(window.round)
-            .map_or(u64::MAX, |it| it.postings);
-        let spent = self
-            .0
-            .driver
-            .look(move |it| it.spent_postings(window))
-            .await?;
-        let room = usize::try_from(quota.saturating_sub(spent)).unwrap_or(usize::MAX);
+        let (quota, room) = self.room_to_post(calendar.open).await?;
         let mut offers = (0..posts.len()).filter(|it| posts[*it].load.is_some());
         // Cancellations go whatever becomes of the loads beside them.
         let only_posts = posts.iter().all(|it| it.load.is_some());
@@ -190,6 +181,15 @@ impl Client {
             }
             None => Ok(()),
         }
+    }
+
+    /// The party's quota of postings in the window, and how many more it may sign there.
+    pub async fn room_to_post(&self, window: Window) -> Result<(u64, usize), Error> {
+        let quota = self.strict_quota(window.round);
+        let quota = quota.map_or(u64::MAX, |it| it.postings);
+        let spent = self.0.driver.look(move |it| it.spent_postings(window));
+        let room = quota.saturating_sub(spent.await?);
+        Ok((quota, usize::try_from(room).unwrap_or(usize::MAX)))
     }
 
     async fn post_after(

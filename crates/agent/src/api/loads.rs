@@ -521,7 +521,8 @@ async fn cancel_loads(
 /// Post drafts
 ///
 /// A draft is a load that an earlier release left in this folder. The caller vouches that none was cancelled on another
-/// device. One whose last auction is still to end goes on after that, unless it is awarded there. References that are no drafts stay as they are.
+/// device. One whose last auction is still to end goes on after that, unless it is awarded there.
+/// Those beyond the round's quota stay drafts, and `notes` counts them. References that are no drafts stay as they are.
 #[utoipa::path(post, path = "/v1/loads/resume", params(Waiting), request_body = Vec<GivenReference>, responses(PostingAnswer))]
 async fn resume_loads(
     State(context): Shared,
@@ -533,10 +534,15 @@ async fn resume_loads(
     let references = references_in(&body)?;
     let bidder = context.poster().await?;
     let loads = context.loads(&references, true).await?;
-    let request = bidder.request_for_drafts(&loads)?;
-    respond(
-        bidder
-            .post(arrival, None, request, patience(wait_ms))
-            .await?,
-    )
+    let (request, left) = bidder.request_for_drafts(&loads).await?;
+    let mut posted = bidder
+        .post(arrival, None, request, patience(wait_ms))
+        .await?;
+    if left > 0 {
+        let note = format!(
+            "{left} are still drafts, since your quota has no room for them; resume them in a later round"
+        );
+        posted.sent.notes.push(note);
+    }
+    respond(posted)
 }

@@ -33,6 +33,7 @@ struct Options {
 ///
 /// It covers every stage that is open, and the bids of every device, whether or not this one knows of them. It needs
 /// no quota. Loads stay, and standing bids place nothing more in the round. You can bid again afterwards.
+/// If a stage with bids of yours has closed, the open ones are withdrawn all the same, and the answer is 409.
 #[utoipa::path(
     delete,
     path = "/v1/rounds/{round}/bids",

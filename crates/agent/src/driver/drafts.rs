@@ -16,7 +16,11 @@ use crate::model::{
     state::{Change, State},
 };
 use anyhow::Result;
-use bulkhead_protocol::{ledger::OPEN_ROUNDS, load::Reference, timing};
+use bulkhead_protocol::{
+    ledger::OPEN_ROUNDS,
+    load::{LOADS_A_POSTING, Reference},
+    timing,
+};
 use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -329,21 +333,41 @@ impl Bidder {
         }
     }
 
-    /// The request that posts those of these loads that are drafts, as they were given to the earlier release.
-    pub fn request_for_drafts(&self, loads: &[Load]) -> Result<Request, Problem> {
+    /// The request that posts those of these loads that are drafts, as they were given to the earlier release, and how
+    /// many of them it leaves out. That release kept any number, and the operators would refuse those beyond the quota.
+    pub async fn request_for_drafts(&self, loads: &[Load]) -> Result<(Request, usize), Problem> {
+        let asking = self.client.room_to_post(self.calendar().open);
+        let (quota, room) = asking.await.map_err(anyhow::Error::from)?;
+        let unlisted = self.unlisted_rows().await?;
         let known = &self.store.state().market.loads;
-        let row = |(row, load): (usize, &Load)| {
-            let draft = known.to_resume(load)?;
-            Some((row, Ok(draft.load.row_with(draft.inputs.clone()))))
-        };
-        let rows = loads.iter().enumerate().filter_map(row).collect();
+        let live = known.all(&unlisted).filter(|it| it.state.is_live()).count();
+        let mut places = (quota.saturating_mul(LOADS_A_POSTING)).saturating_sub(live as u64);
+        let mut rows = Vec::new();
+        let mut left = 0;
+        for (row, load) in loads.iter().enumerate() {
+            let Some(draft) = known.to_resume(load) else {
+                continue;
+            };
+            let needed = u64::from(!load.state.is_live());
+            if rows.len() < room && needed <= places {
+                places -= needed;
+                rows.push((row, Ok(draft.load.row_with(draft.inputs.clone()))));
+            } else {
+                left += 1;
+            }
+        }
+        if rows.is_empty() && left > 0 {
+            let reason = "nothing was sent, because your quota has no room for more loads; resume them in a later round";
+            return Err(Problem::new(Kind::Conflict, reason));
+        }
         let intent = Intent {
             is_unusual: true,
             // The operators refuse the replacement if the last posting is awarded first.
             may_replace: true,
             ..Intent::default()
         };
-        Request::of(rows, intent, self.interface(), self.client.party())
+        let request = Request::of(rows, intent, self.interface(), self.client.party())?;
+        Ok((request, left))
     }
 
     fn drafts_of(&self, request: &Request) -> Vec<Load> {

@@ -2,7 +2,7 @@
 
 use super::bid_files;
 use super::{
-    Bidder, TIMEOUT,
+    Bidder, ListSource, TIMEOUT,
     arrivals::{Arrival, SlotId},
     dropping,
 };
@@ -329,7 +329,30 @@ impl Bidder {
         let signing = self.signing.write().await;
         let tickets = self.client.withdraw_all(round).await;
         drop((signing, arrival));
-        self.await_saved(last, tickets, "bid", &[0], wait).await
+        let reached = tickets.as_ref().map_or(0, Vec::len);
+        let sent = self.await_saved(last, tickets, "bid", &[0], wait).await?;
+        let closed_stages = usize::from(self.stages()) - reached;
+        if closed_stages > 0 {
+            self.check_none_stands_in(round, closed_stages).await?;
+        }
+        Ok(sent)
+    }
+
+    /// Fails if the party has a bid in one of the round's first so many stages.
+    async fn check_none_stands_in(&self, round: u64, stages: usize) -> Result<(), Problem> {
+        let inputs = self.interface().inputs.iter();
+        let closed = inputs.filter(|it| usize::from(it.stage) < stages);
+        let closed = BTreeSet::from_iter(closed.map(|it| &it.name));
+        let mut bids = self.bids(round, ListSource::Operators).await?;
+        bids.retain(|it| it.may_count() && closed.contains(&it.input));
+        if bids.is_empty() {
+            return Ok(());
+        }
+        let reason = format!(
+            "{} of your bids in round {round} stand, because their stage has closed; only those of its open stages are withdrawn",
+            bids.len()
+        );
+        Err(Problem::new(Kind::Conflict, reason))
     }
 
     /// Has nothing count that the party's former keys have signed in the open rounds.

@@ -401,6 +401,72 @@ fn new_terms_count_at_once_and_a_change_counts_from_the_next_round() {
     });
 }
 
+/// Finding 4329. A party may hold four loads for each posting of its quota.
+#[test]
+fn drafts_are_resumed_as_far_as_the_quota_goes_and_the_rest_stay_drafts() {
+    let quota = Quota {
+        postings: 2,
+        ..Quota::UNLIMITED
+    };
+    let setup = Setup {
+        quota,
+        ..Setup::default()
+    };
+    in_market(1, setup, async |mut market| {
+        let shipper = market.folder(SHIPPER, "office").await;
+        shipper.get("loads").await;
+        let mut migrated = shipper.context.store.state().clone();
+        for reference in 1..=11 {
+            let load = json!({
+                "reference": reference.to_string(), "deployment": "lane", "state": "draft", "span": {"last_round": 99},
+                "parameters": {"miles": 5}, "cancel_requested": false, "pending": false,
+            });
+            let draft = json!({"load": load, "inputs": body(5, 900)["inputs"], "unread_round": 0});
+            let draft = serde_json::from_value(draft).unwrap();
+            migrated.market.loads.drafts.insert(reference.into(), draft);
+        }
+        shipper.context.store.replace(migrated).await.unwrap();
+        let all = Value::from_iter(1..=11);
+        for left in [9, 7, 5, 3] {
+            let answer = shipper.must("POST", "loads/resume", all.clone()).await;
+            assert_eq!(answer["saved"], 2);
+            let note = answer["notes"][0].as_str().unwrap();
+            assert!(
+                note.starts_with(&format!("{left} are still drafts")),
+                "{note}"
+            );
+            market.close(1).await;
+        }
+        assert_eq!(shipper.ask("POST", "loads/resume", all).await.0, 409);
+        assert_eq!(shipper.get("loads").await["counts"]["draft"], 3);
+    });
+}
+
+/// Finding 4203.
+#[test]
+fn withdrawing_everything_is_not_called_saved_while_a_closed_stages_bids_stand() {
+    let setup = Setup {
+        source: CONFIRMED,
+        ..Setup::default()
+    };
+    in_market(1, setup, async |mut market| {
+        let shipper = market.folder(SHIPPER, "office").await;
+        let carrier = market.folder(CARRIER, "cab").await;
+        let load = json!({"parameters": {"miles": 5}});
+        shipper.must("PUT", "loads/A", load).await;
+        market.close(1).await;
+        carrier.must("DELETE", "rounds/0/bids", Value::Null).await;
+        market.close(1).await;
+        market.bid(&carrier, json!(9)).await;
+        market.close(1).await;
+        carrier.must("POST", "rounds/1/confirm", json!([0])).await;
+        let (status, answer) = carrier.ask("DELETE", "rounds/1/bids", Value::Null).await;
+        assert_eq!(status, 409, "{answer}");
+        market.close(1).await;
+        assert_eq!(carrier.get("awards").await, json!([]));
+    });
+}
+
 #[test]
 fn a_full_quota_refuses_a_load_at_once_and_no_cancellation() {
     let quota = Quota {

@@ -214,6 +214,7 @@ async fn cancel(agent: &Agent<'_>, references: &References) -> Result<()> {
 
 async fn resume(agent: &Agent<'_>, named: &References) -> Result<()> {
     let answer = edit(agent, "resume", named).await?;
+    print_notes(&answer, None);
     let is_named = |load: &&Value| named.references.iter().any(|it| load["reference"] == *it);
     let loads = all_loads(agent, "").await?;
     items(&loads)
