@@ -24,3 +24,7 @@ To send both at once would have been quicker, but the answer would have had two 
 If it is not resumed, the end is told as `load.held`, under the id and key that other folders give `load.expired`. They have no draft, so for them the load is over.
 
 **Tests.** `a_draft_that_is_resumed_during_its_last_auction_runs_on` and the two after it (cli).
+
+## Two smaller ones
+- **4329.** The earlier agent queued any number of loads, and resuming more drafts than a round's quota sent none. It now sends what fits, also of the loads that a party may hold, since a refused draft would lose its terms. The rest stay drafts.
+- **4203.** Withdrawing everything was called saved although the bids of a closed stage stood. It still withdraws the open stages, and answers 409. A note beside `saved` would not have stopped a program.
