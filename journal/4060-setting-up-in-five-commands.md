@@ -46,6 +46,7 @@ So `docs/install-services.sh` installs the two units, and asks `operator start -
   should be, but repeating the command with the option then did nothing. It now also takes a folder that was retired by the number named, or a lower one.
   So an old machine that has the option in a script still cannot take its place back.
 - A first mend also took folders that had never joined the cluster, to save the worker a second try. But a worker's number can be lower than its control node's, and it would then wait for a folder that never was.
+  Without that, a newcomer had to give the command twice. So `start` now makes the same choice again whenever a node ends as replaced.
 - That test also expected the error to name the latest number. A new node reads the log from its start, and names the first number that retires it. So the advice can take two tries.
 - The parser's error for a wrong card quotes the file's first line. With `join ours ours/*` that is the root key. The error now gives only the line's number.
 

@@ -60,31 +60,28 @@ struct Watched {
 }
 
 /// Ends on Ctrl-C or SIGTERM. It fails only if no node can run, so that one node's trouble never stops
-/// another.
-pub fn keep_running(nodes: Vec<OwnNode>) -> Result<()> {
+/// another. A node that has been replaced starts again only if `renew` gives it a new folder, and says so.
+pub fn keep_running(nodes: Vec<OwnNode>, renew: impl Fn(&OwnNode) -> Result<bool>) -> Result<()> {
     let program = std::env::current_exe()?;
     let mut nodes = Vec::from_iter(nodes.into_iter().map(Watched::new));
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let host = runtime.host_without_disk();
-    runtime.block_on(async {
-        let mut interruption = std::pin::pin!(interruption()?);
-        loop {
-            for node in &mut nodes {
-                node.check(&program)?;
-            }
-            if nodes.iter().all(Watched::is_retired) {
-                return Err(AllRetired.into());
-            }
-            if nodes.iter().all(|it| it.is_retired() || it.cannot_start) {
-                bail!("no node can start, for the reasons above");
-            }
-            tokio::select! {
-                biased;
-                () = &mut interruption => return Ok(()),
-                () = host.sleep(CHECK_EVERY) => {}
-            }
+    let mut interruption = runtime.block_on(async { interruption().map(Box::pin) })?;
+    loop {
+        for node in &mut nodes {
+            node.check(&program, &renew)?;
         }
-    })
+        if nodes.iter().all(Watched::is_retired) {
+            return Err(AllRetired.into());
+        }
+        if nodes.iter().all(|it| it.is_retired() || it.cannot_start) {
+            bail!("no node can start, for the reasons above");
+        }
+        let pause = async { host.timeout(CHECK_EVERY, &mut interruption).await };
+        if runtime.block_on(pause).is_some() {
+            return Ok(());
+        }
+    }
 }
 
 impl Watched {
@@ -102,7 +99,7 @@ impl Watched {
         matches!(self.state, State::Retired)
     }
 
-    fn check(&mut self, program: &Path) -> Result<()> {
+    fn check(&mut self, program: &Path, renew: impl Fn(&OwnNode) -> Result<bool>) -> Result<()> {
         if let State::Running { process, checks } = &mut self.state {
             let Some(status) = process.try_wait()? else {
                 *checks = checks.saturating_add(1);
@@ -115,6 +112,12 @@ impl Watched {
             };
             let address = &self.node.address;
             if status.code() == Some(RETIRED.into()) {
+                let is_renewed =
+                    renew(&self.node).inspect_err(|error| tracing::error!("{error:#}"));
+                if is_renewed.unwrap_or(false) {
+                    self.state = State::Due(Instant::now());
+                    return Ok(());
+                }
                 tracing::warn!(
                     "the node at {address} has been replaced, and stays stopped. If its error names \
                      --replaces, `bulkhead operator start` takes that option too"

@@ -329,20 +329,16 @@ fn started_nodes_come_back_after_a_kill_and_on_a_new_machine() {
     operators.await_status(3, |status| status.contains("control #2, 127.0.0.1:9647 #2"));
     stop(new);
 
-    // Neither the old machine, nor a new one that names no number, takes the place of that one. A worker
-    // finds that out only once its control node runs.
-    for (words, port) in [
-        ("op-3/server", 9646),
-        ("newer", 9646),
-        ("newer --replaces 2", 9647),
-    ] {
+    // Neither the old machine, nor a new one that names no number, takes the place of that one.
+    for machine in ["op-3/server", "newer"] {
         let log = fs::File::create(operators.path("log")).unwrap();
-        let mut start = operators.run(&format!("operator start {words}"));
+        let mut start = operators.run(&format!("operator start {machine}"));
         let start = Running(start.stderr(log).spawn().unwrap());
-        let replaced = format!("127.0.0.1:{port} has been replaced");
-        until(words, || operators.read("log").contains(&replaced));
+        let replaced = "127.0.0.1:9646 has been replaced";
+        until(machine, || operators.read("log").contains(replaced));
         stop(start);
     }
+    // One more command mends that, though the worker has not yet heard that it is replaced.
     let _newer = operators.start("newer --replaces 2");
     operators.await_status(3, |status| status.contains("control #3, 127.0.0.1:9647 #3"));
 }

@@ -60,7 +60,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.prepare {
         return own.iter().try_for_each(print_line);
     }
-    own_nodes::keep_running(own)
+    // A worker learns that its folder is replaced only once its control node runs.
+    own_nodes::keep_running(own, |node| match arguments.replaces {
+        None => Ok(false),
+        replaces => make_if_wanted(&operator, node.worker, replaces),
+    })
 }
 
 /// Refuses what would only make every node fail, before any folder is made.
@@ -119,17 +123,28 @@ fn make_folders(operator: &Operator, nodes: &[Node], replaces: Option<Generation
     for (_, process) in nodes {
         files::create_private_folder(&process.folder)?;
     }
-    for &(index, process) in nodes {
-        let is_wanted = match folder::record_in(&process.folder) {
-            Ok(None) => true,
-            // As after a start on a new disk that named no number, or too low a one.
-            Ok(Some(record)) => record.retired_by.is_some_and(|by| Some(by) <= replaces),
-            // Its node says what is wrong.
-            Err(_) => false,
-        };
-        if is_wanted {
-            eprintln!("{}", folder::make(operator, index, replaces)?);
-        }
+    for &(index, _) in nodes {
+        make_if_wanted(operator, index, replaces)?;
     }
     Ok(())
+}
+
+/// Says whether it has made a folder.
+fn make_if_wanted(
+    operator: &Operator,
+    index: Option<usize>,
+    replaces: Option<Generation>,
+) -> Result<bool> {
+    let process = index.map_or(&operator.control, |index| &operator.workers[index]);
+    let is_wanted = match folder::record_in(&process.folder) {
+        Ok(None) => true,
+        // As after a start on a new disk that named no number, or too low a one.
+        Ok(Some(record)) => record.retired_by.is_some_and(|by| Some(by) <= replaces),
+        // Its node says what is wrong.
+        Err(_) => false,
+    };
+    if is_wanted {
+        eprintln!("{}", folder::make(operator, index, replaces)?);
+    }
+    Ok(is_wanted)
 }
