@@ -89,9 +89,14 @@ fn until(what: &str, mut is_so: impl FnMut() -> bool) {
     }
 }
 
+/// A `start` that fails to refuse would run for ever, so this ends it.
 #[track_caller]
-fn refuses(mut command: Command, reason: &str) -> String {
-    let said = command.fails();
+fn refuses(command: Command, reason: &str) -> String {
+    let mut bounded = Command::new("timeout");
+    bounded.arg("120").arg(command.get_program());
+    bounded.args(command.get_args());
+    let folder = command.get_current_dir().unwrap();
+    let said = bounded.current_dir(folder).fails();
     assert!(said.contains(reason), "{said}");
     said
 }
