@@ -11,9 +11,9 @@ A model that wrote none of the code tried it, on real processes and in Chromium,
 | Files | 136 variants of a file of bids and one of loads, as dry runs | 73 gave the same answer, and 14 differed first in a row number or a note. 49 were refused. The messages for the loads' 23 name the row, the column or the cause |
 | The staff's pages | 402 applications, a motion of 3,000 parties, a rule of 160 kB, three operators down | They worked. [4141](4141-the-staffs-page.md) has what they got wrong |
 | An upgrade from 4760f03e | Three rules and a successor, accounts, a token, a standing bid, webhooks that were behind, cold stores, a round stopped while it confirmed. `refound` was killed at rising delays, and in the first run the agents too | No award, saved bid or proof was lost. Nothing was awarded twice, with a restored folder or a new device either |
-| The same with a schedule, with tiny quotas, and with 2,500 loads | One run each | See below |
+| The same with a schedule and five operators, with two workers each, with tiny quotas, and with 2,500 loads | One run each | See below |
 | The archives of 5a4d5fe7 and 8ac24a05 | By the runbook, with kills | Both opened and cleared their open rounds |
-| The old manual | Its commands, every `--help`, and both `/openapi.json` | Five changes had no step in the changelog |
+| The old manual | Its commands, every `--help`, and both `/openapi.json` | Six changes had no step in the changelog |
 | The package | The demo, the five commands on seven addresses, a lost disk, a new key, a new operator | One stumble |
 
 ## What it found
@@ -33,4 +33,4 @@ Three suspected faults were the trial's own: quotation marks that a dump of the 
 
 ## Not tried
 
-A phone's storage from an old release, the phone's page as built after the first trial, real phones, systemd, a cold store on S3, and a migration with several workers for each operator.
+A phone's storage from an old release, the phone's page as built after the first trial, real phones, systemd, and a cold store on S3.
