@@ -3,16 +3,17 @@
 //! The door reads its own links in one pass. Any other link is with its task, which may be far behind. So
 //! each of those has a [`Progress`], and a *sweep* ends once a pass has found them all beyond its moment.
 
+use bulkhead_host::Latest;
 use bulkhead_primitives::Instant;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, oneshot};
 
 #[derive(Default)]
 pub struct Sweeps {
     state: Mutex<State>,
     /// The moment of the latest.
-    latest: watch::Sender<Instant>,
+    latest: Latest<Instant>,
     /// Rings when a sweep [wants a pass](Self::want_pass).
     pub bell: Notify,
 }
@@ -51,7 +52,7 @@ impl Sweeps {
     pub fn begin(&self, moment: Instant) -> oneshot::Receiver<()> {
         let (done, swept) = oneshot::channel();
         self.state.lock().new.push(Sweep { moment, done });
-        self.latest.send_modify(|it| *it = moment.max(*it));
+        self.latest.update(|it| *it = moment.max(*it));
         self.bell.notify_one();
         swept
     }
@@ -100,12 +101,11 @@ impl Progress {
 
     /// Whether a sweep waits for the link.
     pub fn is_awaited(&self) -> bool {
-        self.served_until < *self.sweeps.latest.borrow()
+        self.sweeps.latest.read(|it| self.served_until < *it)
     }
 
     pub async fn awaited(&self) {
-        let mut latest = self.sweeps.latest.subscribe();
-        latest.wait_for(|it| self.served_until < *it).await.ok();
+        self.sweeps.latest.until(|it| self.served_until < *it).await;
     }
 }
 
