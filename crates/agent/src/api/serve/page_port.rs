@@ -1,6 +1,6 @@
 //! The port through which a page on this machine reaches the process that wrote it.
 //!
-//! The page is a [file](super::page). A [guard](super::guard) keeps strangers off the port, and all that
+//! The page is a [file](super::page). A [guard] keeps strangers off the port, and all that
 //! passes through it is [encrypted](super::channel).
 
 use super::{
