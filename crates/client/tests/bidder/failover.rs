@@ -6,6 +6,7 @@ use crate::{A_WHILE, exchange::*, redialling::owners, set_reserves, test_with};
 use bulkhead_client::{Client, Fate, Focus};
 use bulkhead_primitives::{OperatorId, Party, Time};
 use bulkhead_protocol::{
+    bidder::Interest,
     limits::Quota,
     motion::{Bidder, Change, Schedule},
 };
@@ -193,6 +194,25 @@ fn starved_workers_do_not_keep_handing_their_shards_to_each_other() {
             println!("stalls of up to {stall_s} s: {moves} moves, results after {wait:?}");
             // An operator may be mistaken once before it has seen any lag, and once as that grows.
             assert!(moves <= 2 * 5, "shards moved {moves} times");
+        });
+    }
+}
+
+/// A bid for an auction that its carrier has yet to look up would wait for those workers before it is signed.
+#[test]
+fn with_two_down_the_other_workers_are_starved() {
+    for slower_by in [3_000, 12_000] {
+        in_a_rush(0, async |rush| {
+            let workers = owners(&rush.exchange).await;
+            join_all(rush.carriers.iter().map(|it| it.auctions(0, Interest::All))).await;
+            rush.take_two_down().await;
+            let fault = async {
+                rush.at(-25_000).await;
+                workers.iter().for_each(|it| it.slow_down(slower_by));
+                rush.at(10_000).await;
+                workers.iter().for_each(|it| it.slow_down(1));
+            };
+            rush.bid_during(fault).await;
         });
     }
 }

@@ -2,14 +2,14 @@
 //!
 //! A move gives back what the outage took. Bidders must also find the workers again and resend, so it leaves
 //! at least a *tail*. That grows with the outage, as their pauses do.
-//!
-//! Our own reckoning may be too generous, if we were away for longer than the rest. So we go by that of t + 1
-//! peers if it is less. One of them is honest, so cheaters cannot shorten the time.
 
 use super::{Outages, Situation};
 use bulkhead_primitives::{Instant, Time};
 use bulkhead_protocol::timing;
 use std::time::Duration;
+
+/// From one [probe of the disk](Outages::is_disk_probe_due) to the next.
+const PROBE_TICKS: u64 = 10;
 
 /// The rush before the present close.
 #[derive(Default)]
@@ -31,6 +31,38 @@ impl Outages {
     /// What [`Self::rush_left`] gave in an earlier process.
     pub fn recall_rush(&mut self, close: Time, left: Duration) {
         self.rush.recalled = Some((close, left));
+    }
+
+    pub fn is_rush_near(&self) -> bool {
+        self.clock + timing::OUTAGE_AFTER + self.least_time >= self.close
+    }
+
+    /// Each second of the rush is journaled, so that a restart costs only the time that it takes. Towards the end
+    /// so is each heartbeat, which shows a disk that hangs before a grant waits for it. The last moments are left
+    /// free for the seal.
+    pub fn is_disk_probe_due(&self, ticks: u64) -> bool {
+        let Outages {
+            clock,
+            close,
+            least_time,
+            ..
+        } = *self;
+        let is_in_rush =
+            clock + least_time >= close && clock + timing::OUTAGE_SUSPECTED_AFTER < close;
+        let period = if clock + timing::OUTAGE_AFTER < close {
+            PROBE_TICKS
+        } else {
+            timing::RUSH_HEARTBEAT_TICKS.into()
+        };
+        is_in_rush && ticks.is_multiple_of(period)
+    }
+
+    /// Whether we know that a quorum has taken bids all through the rush, and up to its end.
+    pub(super) fn is_rush_whole(&self, situation: Situation) -> bool {
+        let end = self.close_instant().max(self.doubted_clock_at);
+        let steady = self.steady();
+        steady.is_some_and(|it| self.covers_rush(Some(it.since)))
+            && self.has_touch_lasted(end, situation)
     }
 
     /// When the close comes or came, by our own clock.
@@ -72,24 +104,18 @@ impl Outages {
     }
 
     /// For how long the shard must take bids from now on.
-    pub(super) fn owed(&self, situation: Situation) -> Duration {
-        if self.is_proposal_bare {
+    pub(super) fn owed(&self) -> Duration {
+        if self.proposing.is_proposal_bare {
             return self.least_time;
         }
         let overrun = (self.steady_since().unwrap_or(self.now)).since(self.close_instant());
-        let own = self.rush.left.max(timing::TAIL_MIN + overrun / 2);
-        let answers = self.heard.values().map(|(_, last)| last);
-        let answers = answers.filter(|it| self.is_fresh_answer(it));
-        let mut claims = Vec::from_iter(answers.map(|it| it.account.owed));
-        claims.sort_unstable();
-        let vouched = claims.get(situation.committee().faults()).copied();
-        let owed = own.min(vouched.unwrap_or(own));
-        (owed.max(timing::TAIL_MIN).max(self.time_left())).min(self.least_time)
+        let owed = self.rush.left.max(timing::TAIL_MIN + overrun / 2);
+        owed.max(self.time_left()).min(self.least_time)
     }
 
     /// The least of that which makes another move needless. Only the tail has time to spare.
-    pub(super) fn needed(&self, situation: Situation) -> Duration {
-        let owed = self.owed(situation);
+    pub(super) fn needed(&self) -> Duration {
+        let owed = self.owed();
         let unspared = owed.min(self.rush.left);
         unspared.max(owed.saturating_sub(timing::MOVE_TIME))
     }

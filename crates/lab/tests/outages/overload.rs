@@ -311,13 +311,43 @@ fn no_close_moves_when_a_bare_quorum_is_starved() {
             |_| 50,
             async |clock| pause(clock, 0..2, -11.0..1.0).await,
         );
-        // The signatures alone take two rounds at the slowest, and round 3 must wait for their results.
-        let mut moves = moves(&outcome.staged);
-        moves.retain(|moved| moved.shard.window.round < 3);
         assert!(
-            moves.is_empty(),
+            moves(&outcome.staged).is_empty(),
             "starved workers have moved the close, at {slower_by} times slower"
         );
         outcome.assert_overload_cost_no_sheet();
+    }
+}
+
+/// The signatures alone take four rounds, and no round closes before the third before it is stored.
+#[test]
+#[should_panic(expected = "late results have moved a later close")]
+fn nor_when_its_results_are_three_rounds_late() {
+    let fault = async |clock: &Clock| pause(clock, 0..2, -11.0..1.0).await;
+    let outcome = overload(32 * SLOWER_BY, 4.0, |_| 100, fault);
+    outcome.assert_overload_cost_no_sheet();
+    let moves = moves(&outcome.staged);
+    assert!(moves.iter().all(|moved| moved.shard.window.round >= 3));
+    assert!(moves.is_empty(), "late results have moved a later close");
+}
+
+/// Three operators are cut off from the other four for 3 s of the rush.
+#[test]
+fn a_short_cut_between_starved_workers_moves_the_close() {
+    for slower_by in [8, 32].map(|times| times * SLOWER_BY) {
+        let fault = async |clock: &Clock| {
+            let pairs = members(clock.cluster, 0..3).into_iter().flat_map(|one| {
+                let others = members(clock.cluster, 3..7).into_iter();
+                others.map(move |other| [one.clone(), other])
+            });
+            join_all(pairs.map(|ends| cut(clock, ends, -3.8..-0.8))).await;
+        };
+        let outcome = overload(slower_by, 4.0, |_| 50, fault);
+        let moves = moves(&outcome.staged);
+        assert!(
+            moves.iter().any(|moved| moved.shard.window.round == 0),
+            "lag has hidden a cut, at {slower_by} times slower"
+        );
+        assert_eq!(outcome.refused, 0);
     }
 }
