@@ -5,6 +5,8 @@
 
 pub mod carry_transfer;
 mod demand;
+mod inflow;
+mod keys_ahead;
 pub mod live_window;
 mod loads;
 pub mod output_keys;
@@ -22,11 +24,12 @@ use crate::{
     shard::{
         attempts::Effort,
         clearing::{
+            keys_ahead::derive_ahead,
             live_window::LiveWindow,
             loads::Inherited,
-            output_keys::{OutputKeys, ahead::derive_ahead},
+            output_keys::OutputKeys,
             pace::FINAL_STRETCH,
-            shuffle::{Page, inflow},
+            shuffle::Page,
             streams::{LeftOver, Part, busy_streams, run_stream},
             table::{AgreedTable, SampleRequest, Table, UnresolvedBatch},
         },
@@ -663,9 +666,9 @@ fn listed(local: &LocalShard, window: Window) -> Option<Vec<Auction>> {
 }
 
 fn auctions_of(local: &LocalShard, view: &FeedState, window: Window) -> Vec<Auction> {
-    let auction = |(number, parameters): (_, &Vec<u64>)| Auction {
+    let auction = |(number, parameters): (_, &[u64])| Auction {
         number,
-        parameters: parameters.clone(),
+        parameters: parameters.to_vec(),
         ..Auction::default()
     };
     local
