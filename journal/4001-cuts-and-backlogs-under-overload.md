@@ -2,6 +2,9 @@
 
 [Once lag counted as no outage](3020-lag-is-no-outage.md), two promises were narrowed. Both have their old words again.
 
+The three changes below are finished, but came after this release's protocol was frozen. They are **not in the product**, and both gaps have tests that are expected to fail.
+With them, the tests of `intake`, the lab's of outages, hops, clocks, loads and spares, and the client's of failover and overload passed. A real kernel's cut was tested in `host` alone.
+
 ## A cut between workers that lag (P24)
 
 Both ends' lag was taken off a gap between heartbeats, up to 10 s. Workers whose ticks took twice their time so excused every gap, and a cut of up to 12 s moved no close. Sheets that it had kept out were refused.
