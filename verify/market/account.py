@@ -88,15 +88,25 @@ class Account:
     def round_open_at(self, moment: float) -> float:
         return min((number for (number, _), close in self.closes.items() if close > moment), default=NEVER)
 
+    def rows_of(self, request: Line) -> Iterator[tuple[str, int, Row]]:
+        """A withdrawal of all bids covers each stage that is still open, and its answer is the worst of theirs."""
+        fate = fate_of(request)
+        if not request.get("is_floor"):
+            yield from ((request["input"], auction, Row(request, value, fate)) for auction, value in request["rows"])
+            return
+        is_past_bidding = self.last_stage > 0 and fate == SAVED and request["sent"] > self.closes[request["round"], 0] - SLACK_S
+        bidding = Row(request, None, UNCLEAR if is_past_bidding else fate)
+        yield "fleet", 0, bidding
+        for auction, _ in request["rows"]:
+            yield "offers", auction, bidding
+            yield "confirm", auction, Row(request, None, UNCLEAR if fate == LATE else fate)
+
     def settled_rows(self) -> dict[Slot, list[Row]]:
         """Where a folder lists just as many rows as its requests can have signed, it says what became of the unclear ones."""
         rows: dict[Slot, list[Row]] = defaultdict(list)
         for request in self.lines["bids"]:
-            for auction, value in request["rows"]:
-                rows[request["party"], request["round"], request["input"], auction].append(Row(request, value, fate_of(request)))
-            if request.get("is_floor"):
-                for input_, auction in [("fleet", 0), *(("confirm", auction) for auction, _ in request["rows"])]:
-                    rows[request["party"], request["round"], input_, auction].append(Row(request, None, fate_of(request)))
+            for input_, auction, row in self.rows_of(request):
+                rows[request["party"], request["round"], input_, auction].append(row)
         for slot, own in rows.items():
             for index, row in enumerate(own):
                 if row.fate != UNCLEAR or row.request.get("is_floor"):

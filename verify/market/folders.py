@@ -31,14 +31,14 @@ class Folder:
         party.folders.append(self)
         self.start()
 
-    def ask(self, method: str, path: str, body: object = None) -> tuple[int, Any]:
-        """The status is 0 if the agent gave no answer."""
+    def ask(self, method: str, path: str, body: object = None, version: str = "") -> tuple[int, Any]:
+        """The status is 0 if the agent gave no answer. With a version of the rule, the request is for that one alone."""
         agent = http.client.HTTPConnection("agent")
         agent.sock = socket.socket(socket.AF_UNIX)
         agent.sock.settimeout(60)
         try:
             agent.sock.connect(str(self.home / "agent.sock"))
-            agent.request(method, f"/v1/{path}", None if body is None else json.dumps(body))
+            agent.request(method, f"/v1/{path}", None if body is None else json.dumps(body), {"If-Deployment": version} if version else {})
             answer = agent.getresponse()
             return answer.status, json.load(answer)
         except (OSError, http.client.HTTPException) as failure:

@@ -79,8 +79,8 @@ class Trader:
         left_s = self.told_close - time.time()
         time.sleep(self.random.uniform(0.02, 0.5) if left_s < 2 else self.random.uniform(0.2, min(left_s - 1, 1.5)))
 
-    def send(self, event: str, method: str, path: str, body: object = None, folder: Folder | None = None, **fields: object) -> int:
-        folder = folder or self.folder
+    def send(self, event: str, method: str, path: str, body: object = None, **fields: object) -> int:
+        folder = self.folder
         sent = time.time()
         code, answer = folder.ask(method, path, body)
         self.floor.note(event, party=self.party.name, folder=folder.name, sent=sent, told_close=self.told_close, code=code, answer=answer, **fields)
@@ -159,8 +159,8 @@ class StandingCarrier(Trader):
         limits = {"distance": {"min": lane * LANE_MILES, "max": (lane + 1) * LANE_MILES - 1}}
         bid = {"input": "offers", "value": TRUCK | {"linehaul": dollars(cents)}, "limits": limits, "expires": FAR, "wins_max": cap, "only_suited": False}
         for folder in list(self.party.folders):
-            if (folder.get("status") or {}).get("deployment") == version:
-                self.send("standing", "PUT", f"standing-bids/lane-{lane}?unmatched=true", bid, folder, version=version, lane=lane, cents=cents, cap=cap)
+            code, _ = folder.ask("PUT", f"standing-bids/lane-{lane}?unmatched=true", bid, version)
+            self.floor.note("standing", party=self.party.name, folder=folder.name, code=code, version=version, lane=lane, cents=cents, cap=cap)
 
 
 class Shipper(Trader):
