@@ -52,6 +52,8 @@ class Operators(Exchange):
     def admit(self, names: list[str]) -> list[Party]:
         """Bare keys, with one folder each."""
         self.run("admin", "admit", self.market, *(f"{name}={self.run('bidder', name, 'init', *self.address())}" for name in names))
+        for name in names:
+            shutil.copytree(self.folder / name, self.folder / "keys" / name)
         return [Folder(self, Party(name, None), name).party for name in names]
 
     def schedule(self) -> None:

@@ -56,7 +56,9 @@ def a_carrier_without_trucks_wins(account: Account) -> None:
 
 @caught_by(judging.wrong_results)
 def a_refused_bid_counts(account: Account) -> None:
-    a_win(account)[1].request.update(code=409, answer={"status": "refused"})
+    run, last = a_win(account)
+    for row in account.rows[last.request["party"], run.round, "offers", run.auction]:
+        row.request.update(code=409, answer={"status": "refused"})
 
 
 @caught_by(judging.wrong_results)

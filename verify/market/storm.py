@@ -23,12 +23,12 @@ from pathlib import Path
 
 import logbook
 from exchange import PATIENCE_S, until
-from folders import Folder, Party, add_folder, with_an_account
+from folders import Folder, add_folder, with_an_account
 from judging import judge
 from operators import EVERYONE, Operators, mishaps
 from planting import uncaught
 from traders import Carrier, Floor, Shipper, StandingCarrier, Trader, accept_any_successor, keep_order
-from troubles import Troubles, harm_folders
+from troubles import Troubles, come_late, harm_folders
 
 CHEATS = "lie omit silent two-faced bad-leader double-seal early-seal favour fickle forge late-seal mute-leader replay slander sore-loser".split()
 CHEATS += "false-outage false-listing stingy false-extracts false-terms deny false-bars".split()
@@ -88,13 +88,13 @@ def note_the_record(operators: Operators, last_round: int) -> None:
     operators.logbook.note("named", operators=sorted({operator for status in operators.statuses() for operator in status["named"]}))
 
 
-def note_the_end(operators: Operators, parties: list[Party]) -> None:
+def note_the_end(operators: Operators, folders: list[Folder]) -> None:
     """Once every load has had its last round."""
     last_round = operators.window()["round"] + 6
     while operators.window()["round"] <= last_round + 1:
         operators.run("admin", "close", operators.market)
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(partial(note_folder, operators, last_round), [folder for party in parties for folder in party.folders]))
+        list(pool.map(partial(note_folder, operators, last_round), folders))
     note_the_record(operators, last_round)
     operators.machines.terminate(operators.honest)
 
@@ -119,6 +119,8 @@ def play(operators: Operators, arguments: argparse.Namespace) -> None:
     operators.schedule()
     harmed = [party for party in parties if party.recovery_code or party.name in ("shipper-0", "carrier-0")]
     tasks: list[Callable[[], None]] = [*(trader.trade for trader in traders), partial(keep_order, floor), partial(harm_folders, floor, harmed)]
+    latecomers: list[Folder] = []
+    tasks.append(partial(come_late, floor, next(party for party in parties if party.name == "shipper-0"), latecomers))
     threads = list(map(in_the_background, tasks))
     troubles = Troubles(floor)
     chosen = [it for it in troubles.all() if not arguments.only or it.__name__ in arguments.only]
@@ -132,7 +134,9 @@ def play(operators: Operators, arguments: argparse.Namespace) -> None:
         floor.is_over.set()
     for thread in threads:
         thread.join(PATIENCE_S)
-    note_the_end(operators, parties)
+    for folder in latecomers:
+        folder.start()
+    note_the_end(operators, [folder for party in parties for folder in party.folders] + latecomers)
 
 
 def record(folder: Path, arguments: argparse.Namespace) -> None:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import switch
 from exchange import until
-from folders import Party, add_folder
+from folders import Folder, Party, add_folder
 from operators import EVERYONE, Operators, trials
 from traders import Floor
 
@@ -287,6 +287,21 @@ def harm_folders(floor: Floor, parties: list[Party]) -> None:
             harm()
             floor.note("harm", what=harm.__name__, party=party.name, folder=folder.name, sent=started)
         time.sleep(1)
+
+
+def come_late(floor: Floor, party: Party, folders: list[Folder]) -> None:
+    """New folders with only the party's bare key. Each starts just after a close, is restarted, and is off from the next round until the end."""
+    operators = floor.operators
+    chance = random.Random(f"{floor.seed} {party.name}")
+    while not floor.is_over.wait((operators.window()["closes_in_ms"] or 0) / 1000 + 3 * operators.period_s + chance.uniform(0, 0.5)):
+        name = f"{party.name}-late-{len(folders)}"
+        shutil.copytree(operators.folder / "keys" / party.name, operators.folder / name)
+        folders.append(folder := Folder(operators, Party(party.name, None), name))
+        time.sleep(chance.uniform(0.2, 2))
+        folder.kill()
+        folder.start()
+        time.sleep(operators.period_s)
+        folder.kill()
 
 
 def replace_device(operators: Operators, party: Party, name: str) -> None:
