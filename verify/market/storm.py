@@ -60,7 +60,8 @@ def note_folder(operators: Operators, last_round: int, folder: Folder) -> None:
     note = partial(operators.logbook.note, party=folder.party.name, folder=folder.name)
     accept_any_successor(folder)
     until(f"{folder.name} has all its awards", lambda: (it := folder.status())["has_all_awards"] and it["latest_results"]["round"] > last_round)
-    for number in range(1, last_round + 1):
+    # A latecomer would take minutes to fetch the sheets, and is there for its lists.
+    for number in range(1, last_round + 1) if "-late-" not in folder.name else []:
         note("results", round=number, stages=until(f"{folder.name} has round {number}", partial(folder.get, f"rounds/{number}/results")))
         note("sheets", round=number, **until(f"{folder.name} has settled round {number}", partial(settled_sheets, folder, number)))
     events = folder.get("events")

@@ -293,7 +293,7 @@ def come_late(floor: Floor, party: Party, folders: list[Folder]) -> None:
     """New folders with only the party's bare key. Each starts just after a close, is restarted, and is off from the next round until the end."""
     operators = floor.operators
     chance = random.Random(f"{floor.seed} {party.name}")
-    while not floor.is_over.wait((operators.window()["closes_in_ms"] or 0) / 1000 + 3 * operators.period_s + chance.uniform(0, 0.5)):
+    while not floor.is_over.wait((operators.window()["closes_in_ms"] or 0) / 1000 + 6 * operators.period_s + chance.uniform(0, 0.5)):
         name = f"{party.name}-late-{len(folders)}"
         shutil.copytree(operators.folder / "keys" / party.name, operators.folder / name)
         folders.append(folder := Folder(operators, Party(party.name, None), name))
