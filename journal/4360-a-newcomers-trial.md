@@ -22,15 +22,15 @@ The worst finds were in the step for loads after an upgrade. Its tests had asked
 
 - **Most repeating loads were not yet drafts when the user resumed the drafts.** The old release ran a load in every second round, so it was nearly always in auction or posted. It ran once more, was announced as `load.expired`, and only then became a draft.
   The first answer was a sentence, to repeat the step later. It left the false event, so `resume` now takes such loads at once. A second trial showed them running on.
-- **That mend makes another event common.** Resuming is a change, and a change whose load is awarded meanwhile is refused. So `load.refused` followed `load.awarded` under one reference.
-- **More drafts than one round's quota could not be resumed at all**, since a request went whole or not at all. Resuming them one by one was a wrong guess: each request takes a sheet, and that quota ran out instead.
+- **That mend makes another event common.** Resuming is a change, and a change whose load is awarded meanwhile is refused. So `load.refused` followed `load.awarded` under one reference. It still does, and the manual says that the award stands.
+- **More drafts than one round's quota could not be resumed at all**, since a request went whole or not at all. Resuming them one by one was a wrong guess: each request takes a sheet, and that quota ran out instead. `resume` now takes as many as fit.
 - **Rounds that are missed during the stop run for seconds each**, before any bidder has the new release. The runbook now puts the next deadline off first.
 - **A motion showed only 32 bits of a key that it admitted**, so approvers could not check it. It now shows whole keys.
-- After one start without `--replaces` on a new disk, a start with it left the worker stopped until it was run again.
+- After one start without `--replaces` on a new disk, a start with it left the worker stopped until it was run again. A second trial needed only one.
 - The pages still said that rivals can read a contact. They told a carrier that a load was offered to another when it was offered to nobody.
 
 Three suspected faults were the trial's own: quotation marks that a dump of the page's text lacks, a browser's question that the script dismissed, and output files that were taken for inputs.
 
 ## Not tried
 
-A phone's storage from an old release, the phone's page as built after the first trial, real phones, systemd, and a cold store on S3.
+A phone's storage from an old release, real phones, systemd, and a cold store on S3.
