@@ -160,3 +160,39 @@ The figures are of the second table's first three rounds, worst first.
 | **Starved workers are dialled to a stop** | question 2's run, and an expected failure in `redialling.rs` | a budget for a bidder's calls near a close |
 
 The last column is untried.
+
+## A thousand machines
+This is question 5, at 1680818f: Region in two rounds of 60 s, posted, without quotas. Each operator had 140 workers on VMs of one core, and its control node on one of four. Thirteen more played the parties.
+Two operators lied, and every two machines were 60 ms apart, an operator's own too. The limit does not count the hops between those. It is one run, and took 323 core-hours, over half of them while the machines started.
+
+|  | round 1 | round 2 |
+| --- | --- | --- |
+| **from the close to the last party, s** | **3.73** | **3.68** |
+| the limit, s, and the multiple of it | 0.78; 4.8 | 0.78; 4.7 |
+| a usual worker's exchanges, MB and CPU-s | 20, 2, 0.1 | 20, 2, 0.1 |
+| the least time for each, s | 0.60, 0.01, 0.13 | 0.60, 0.01, 0.11 |
+| a worker sealed: half, 90%, last | 0.52, 0.72, 0.82 | 0.52, 0.72, 0.93 |
+| a worker agreed on the bids: half, 90%, last | 0.85, 0.89, 1.02 | 0.89, 0.93, 1.03 |
+| a worker computed: half, 90%, last | 1.87, 2.08, 2.99 | 1.91, 2.02, 2.96 |
+| a worker answered all its parties: half, 90%, last | 3.12, 3.18, 3.24 | 3.07, 3.14, 3.25 |
+| a machine's parties all had results: half, 90%, last | 3.62, 3.71, 3.73 | 3.53, 3.65, 3.68 |
+| a party's results: typical, slowest 1% | 3.54, 3.70 | 3.46, 3.63 |
+| a bid's receipts: typical, slowest 1% | 0.12, 0.16 | 0.12, 0.24 |
+| bids unsaved; of those, due 1 s or more before the close | 0; 0 | 0; 0 |
+| the close moved by, s | 0.0 | 0.0 |
+| rush: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 8, 3, 20, 1, 1, 68%; 0, 2% | 8, 3, 20, 1, 1, 68%; 0, 2% |
+| agreeing: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 6, 2, 23, 0, 2, 67%; 0, 0% | 7, 2, 23, 0, 2, 66%; 0, 0% |
+| clearing: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 9, 3, 23, 0, 5, 59%; 2, 0% | 9, 3, 24, 0, 6, 57%; 1, 0% |
+| delivery: computing, kernel, other programs, waiting for a disk, stolen, idle; line, disk | 6, 3, 23, 0, 5, 63%; 0, 0% | 6, 3, 23, 0, 5, 63%; 0, 0% |
+| the first shard, s: computing, hops, waiting longer for peers, for triples | 0.05, 0.57, 0.11, 0.00 | 0.05, 0.54, 0.08, 0.00 |
+| the first shard: bids against the mean, exchanges, stolen from its slowest machine | 0.90, 19, 6% | 0.75, 18, 3% |
+| a usual shard, s: computing, hops, waiting longer for peers, for triples | 0.04, 0.60, 0.13, 0.00 | 0.08, 0.54, 0.27, 0.00 |
+| a usual shard: bids against the mean, exchanges, stolen from its slowest machine | 0.92, 20, 5% | 1.03, 18, 7% |
+| the last shard, s: computing, hops, waiting longer for peers, for triples | 0.13, 0.60, 0.48, 0.69 | 0.14, 0.60, 0.54, 0.59 |
+| the last shard: bids against the mean, exchanges, stolen from its slowest machine | 1.20, 20, 14% | 1.18, 20, 18% |
+| the last player: half and 99% of its parties, s; stolen from it | 3.64, 3.72; 8% | 3.52, 3.65; 8% |
+
+**They do: in 3.7 s, with all 2,002,980 bids saved and every result right.** No node ended, and a worker needed 407 MiB at most.
+
+- **It is slower than seven workers on one machine**, which take 2.0 s. A shard has only 7,000 bids, so there is nothing to gain, and the last of 140 is waited for. A bid costs 4.8 ms of processor time, twice what it did on 483 workers.
+- **The last shard ended 0.9 s after 90% of the workers.** It had a fifth more bids than the mean, and waited 0.6 to 0.7 s for triples. Its slowest VM lost 14 and 18%.
