@@ -23,6 +23,19 @@ In `capacity`'s third run and `market`'s second, the host withheld 355 and 227 s
 
 **Both miss the target of 4 s**, at 1.5 times their limit. With 131 exchanges they took 5.7 and 6.4 s. The hops leave 0.6 to 0.7 s for all else, and that takes 1.4 to 1.9 s here, where seven operators share the cores.
 
+## Region with one core for each worker
+One run of `benchmarks/table.py one --core-each` at 1680818f, on a VM of 32 cores with AVX-512: two rounds of 60 s, posted, with real quotas and two liars. Every result was right.
+
+| | first round | second |
+| --- | --- | --- |
+| results, p99, s | 4.07 | 3.90 |
+| the limit, s, of which the worker's processor time | 2.68; 2.50 | 2.66; 2.48 |
+| receipts, typical and p99, s | 1.38; 5.34 | 0.84; 2.46 |
+| bids unsaved; of those, due 1 s or more before the close | 30,154; 712 | 17,971; 0 |
+
+**It misses the targets of 2.5 and 2 s, and does not count**, since it lost timely bids. The clearing alone fills the one core for 2.5 s. It was not run again on later code.
+The table's rows of shares add up to over 100% with `--core-each`, so do not use them there. They seem to set the whole machine's counters against the workers' cores.
+
 ## What the page of figures had before
 These are of 7954e6a6 against 5a4d5fe7, and were not run again: `fleet` took 4.94 s with 105 exchanges, and `freight` with 40 carriers 5.72 s with 110.
 The whole page, with its comparisons against 8b2c8d8 and from 7 to 112 workers, is `docs/performance.md` at aa7379d8.
