@@ -58,7 +58,7 @@ pub struct Receipt {
 
 impl Receipt {
     /// Signs once for all these sheets, and makes one receipt for each recipient.
-    pub fn issue<To: Ord + Copy>(
+    pub fn issue<To: Ord + Copy + Serialize>(
         mut sheets: Vec<(To, SheetId)>,
         shard: Shard,
         basis: Basis,
@@ -71,7 +71,10 @@ impl Receipt {
         sheets.dedup();
         let mut groups = Vec::from_iter(sheets.chunk_by(|one, other| one.0 == other.0));
         // A receipt shows its place. In the parties' order, two of them could tell when one between them bids.
-        groups.sort_by_key(|group| group[0].1);
+        // So the order is secret, and new for each set of parties. No bid has a part in it, not even by its hash.
+        let recipients = Vec::from_iter(groups.iter().map(|group| group[0].0));
+        let secret = Digest::of("order of receipts", &(key.expose_seed(), shard, recipients));
+        groups.sort_by_cached_key(|group| Digest::of("place of a receipt", &(secret, group[0].0)));
         let ids = groups.iter().copied().flatten().map(|(_, id)| *id);
         let tree = merkle::Tree::new(ids.collect());
         let promise = Signed::new(
@@ -192,17 +195,25 @@ mod tests {
         let ledger = ledger(1);
         let key = operator_key(OperatorId(0));
         let [first, second, others] = ["a", "b", "c"].map(|it| Digest::of("sheet", &it));
-        let places_beside = |other: u32| {
+        let is_between = |other: u32, round: u64| {
             let sheets = vec![(10, first), (20, second), (other, others)];
             let signer = (ledger.roster(), OperatorId(0), &key);
-            let shard = Window::first(0).shard(0);
-            let mut receipts =
-                BTreeMap::from_iter(Receipt::issue(sheets, shard, Basis::AgreedSet, signer));
+            let window = Window {
+                round,
+                ..Window::first(0)
+            };
+            let receipts = Receipt::issue(sheets, window.shard(0), Basis::AgreedSet, signer);
+            let receipts = BTreeMap::from_iter(receipts);
             assert!(receipts.values().all(|it| it.verify(ledger.roster())));
-            receipts.remove(&other);
-            receipts
+            receipts[&10].sheets[0]
+                .0
+                .abs_diff(receipts[&20].sheets[0].0)
+                == 2
         };
-        assert_eq!(places_beside(5), places_beside(15));
-        assert_eq!(places_beside(15), places_beside(25));
+        // One time in three, whatever its number. In the parties' order it would be never, always and never.
+        for other in [5, 15, 25] {
+            let times = (0..300).filter(|round| is_between(other, *round)).count();
+            assert!((70..130).contains(&times), "{other}: {times}");
+        }
     }
 }
