@@ -25,6 +25,7 @@ If it is not resumed, the end is told as `load.held`, under the id and key that 
 
 **Tests.** `a_draft_that_is_resumed_during_its_last_auction_runs_on` and the two after it (cli).
 
-## Two smaller ones
+## Smaller ones
 - **4329.** The earlier agent queued any number of loads, and resuming more drafts than a round's quota sent none. It now sends what fits, also of the loads that a party may hold, since a refused draft would lose its terms. The rest stay drafts.
 - **4203.** Withdrawing everything was called saved although the bids of a closed stage stood. It still withdraws the open stages, and answers 409. A note beside `saved` would not have stopped a program.
+- **4331.** A change that an award had overtaken was told as `load.refused`, after `load.awarded`. A receiver that keeps a state for each reference could give the freight away again. The event is now `posting.refused`, since it never says what became of a reference. To leave it out where a load stands would have depended on what each folder had read.

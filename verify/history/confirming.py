@@ -293,7 +293,7 @@ def wrong_webhooks(events: Events) -> Iterator[str]:
         if post["code"] == 204:
             latest[folder] = body["id"]
             taken.add(body["key"])
-        subject = body["data"]["reference"] if body["type"].startswith("load.") else place_of(body["data"])
+        subject = body["data"]["reference"] if body["type"].startswith(("load.", "posting.")) else place_of(body["data"])
         keys[party_of(folder), body["type"], subject].add(body["key"])
     yield from (f"{happening} came under {len(all_)} keys" for happening, all_ in keys.items() if len(all_) > 1)
     uses = Counter(key for all_ in keys.values() for key in all_)

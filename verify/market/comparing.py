@@ -90,8 +90,8 @@ def untruths_of_load(load: Any, events: list[Any], deals: set[Deal]) -> Iterator
         yield f"load {reference} is {state}, and the record has it awarded in {awarded_in}"
     elif awarded_in and (load["run"]["round"], load["run"]["auction"]) not in [auction[1:] for auction in awarded_in]:
         yield f"load {reference} names the run {load['run']}, and was awarded in {awarded_in}"
-    told = [event["type"] for event in events if event["type"].startswith("load.") and event["data"]["id"] == load["id"]]
-    if state not in ("waiting", "open") and told != [f"load.{state}"]:
+    told = [event["type"] for event in events if event["type"].startswith(("load.", "posting.")) and event["data"]["id"] == load["id"]]
+    if state not in ("waiting", "open") and told != ["posting.refused" if state == "refused" else f"load.{state}"]:
         yield f"load {reference} is {state}, and its events are {told}"
 
 

@@ -19,7 +19,7 @@ const KINDS = {
   "award.dropped": ["bad", "offer", " dropped"],
   "award.unknown": ["bad", "offer", " whose outcome the exchange has lost"],
   "load.expired": ["wait", "load", " expired unsold"],
-  "load.refused": ["bad", "posting", " refused"],
+  "posting.refused": ["bad", "posting", " refused"],
   "load.unknown": ["bad", "load", " whose end is not known"],
 };
 
@@ -83,6 +83,6 @@ function describe(type, events) {
   const latest = events.slice(-LOADS_NAMED).map(({ data }) => data);
   const names = latest.map(({ reference, round, auction }) => (reference ? `load ${reference}` : `auction ${auction} of round ${round}`));
   const more = events.length > names.length ? " and more" : "";
-  const reason = type === "load.refused" && latest.at(-1)?.reason;
+  const reason = type === "posting.refused" && latest.at(-1)?.reason;
   return make(`div.${tone}`, `${count(events.length, noun)}${fate}: ${names.join(", ")}${more}.`, reason && ` ${sentence(reason)}`);
 }

@@ -359,7 +359,7 @@ async fn signed_rows(
 /// reference only with `replace`, and is passed over if that load has ended. So it is safe to send a file again.
 ///
 /// A date before yesterday or an amount of zero gets 409 without `unusual`. If the open auction awards a load before
-/// its replacement is listed, the replacement is refused, with the event `load.refused`.
+/// its replacement is listed, the replacement is refused, with the event `posting.refused`.
 #[utoipa::path(post, path = "/v1/loads", params(Options, Naming), responses(PostingAnswer),
     request_body(content((Vec<NewLoad> = "application/json"), (String = "text/csv"))))]
 async fn post_loads(

@@ -49,9 +49,9 @@ pub enum News {
     LoadExpired(Load),
     #[serde(rename = "load.cancelled")]
     LoadCancelled(Load),
-    /// What was posted has made no load, and has changed none.
-    #[serde(rename = "load.refused")]
-    LoadRefused(Load),
+    /// What was posted has made no load, and has changed none. Its reference may have a load that is live or awarded.
+    #[serde(rename = "posting.refused")]
+    PostingRefused(Load),
     #[serde(rename = "load.ran")]
     LoadRan(Load),
     #[serde(rename = "load.unknown")]
@@ -110,7 +110,7 @@ impl Event {
             LoadState::Awarded => News::LoadAwarded,
             LoadState::Cancelled => News::LoadCancelled,
             LoadState::Expired => News::LoadExpired,
-            LoadState::Refused => News::LoadRefused,
+            LoadState::Refused => News::PostingRefused,
             LoadState::Ran => News::LoadRan,
             LoadState::Unknown => News::LoadUnknown,
         };

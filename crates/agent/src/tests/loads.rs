@@ -125,9 +125,10 @@ fn a_file_that_is_sent_again_while_its_loads_are_in_auction_or_afterwards_gets_n
         assert_eq!(carrier.list("awards").await.len(), 1);
         assert_eq!(state(&shipper, "PO-4711").await, "awarded");
         let events = shipper.events_after(0).await;
+        // Finding 4331. A receiver may take the last `load.*` event of a reference for its state.
         assert_eq!(
             column(&events, "/type"),
-            json!(["award.made", "load.awarded", "load.refused"])
+            json!(["award.made", "load.awarded", "posting.refused"])
         );
         let other_freight = FILE.replace("320", "321");
         let (status, refusal) = shipper.ask("POST", path, other_freight.into()).await;

@@ -294,7 +294,7 @@ fn a_draft_that_is_resumed_during_its_last_auction_runs_on() {
 #[test]
 fn unless_that_auction_awards_it() {
     let (events, load) = last_auction_of_a_draft(true, true);
-    assert_eq!(events, ["award.made", "load.awarded", "load.refused"]);
+    assert_eq!(events, ["award.made", "load.awarded", "posting.refused"]);
     assert_eq!(load["state"], "awarded");
 }
 
