@@ -21,7 +21,7 @@ At four faults this costs nothing. A head takes five signers, one is an honest s
 At five faults, a window whose adopted block really was final now gets a second result, where it used to get the same. That was already allowed there.
 
 ### A receipt's place showed who bids when
-One signature covers a batch of sheets, which were in the order of their parties, and a receipt shows its index. So two rivals could tell whether a party between their numbers had sent a sheet in the same beat. The parties now go in the order of their first sheets' ids.
+One signature covers a batch of sheets, which were in the order of their parties, and a receipt shows its index. So two rivals could tell whether a party between their numbers had sent a sheet in the same beat. The parties now go in an order that only the signer can work out. Our first mend went by their sheets' ids, which leaks nothing either, but the order and sizes of frames then differed between two worlds with other bids, and the test that compares those failed.
 
 ### The test of masks at a fifth fault could not fail
 It compared the two results' hashes. Salts came later, and those hashes have differed ever since, whatever the pads. With the planted bug `disaster-old-pads` the old test passed. The new one compares the ciphertexts in the two records, and fails.
