@@ -58,15 +58,20 @@ def settled_sheets(folder: Folder, number: int) -> logbook.Line | None:
 def note_folder(operators: Operators, last_round: int, folder: Folder) -> None:
     """All that it says in the end."""
     note = partial(operators.logbook.note, party=folder.party.name, folder=folder.name)
-    accept_any_successor(folder)
-    until(f"{folder.name} has all its awards", lambda: (it := folder.status())["has_all_awards"] and it["latest_results"]["round"] > last_round)
-    # A latecomer would take minutes to fetch the sheets, and is there for its lists.
-    for number in range(1, last_round + 1) if "-late-" not in folder.name else []:
+    note_lists(operators, last_round, folder)
+    for number in range(1, last_round + 1):
         note("results", round=number, stages=until(f"{folder.name} has round {number}", partial(folder.get, f"rounds/{number}/results")))
         note("sheets", round=number, **until(f"{folder.name} has settled round {number}", partial(settled_sheets, folder, number)))
-    events = folder.get("events")
-    while events and (page := folder.get(f"events?after={events[-1]['id']}")):
-        events += page
+
+
+def note_lists(operators: Operators, last_round: int, folder: Folder) -> None:
+    note = partial(operators.logbook.note, party=folder.party.name, folder=folder.name)
+    until(f"{folder.name} has all its awards", lambda: (it := folder.status())["has_all_awards"] and it["latest_results"]["round"] > last_round)
+    accept_any_successor(folder)
+    events: list[logbook.Line] = []
+    # A page is empty too while the folder still reads the rounds that come next.
+    while (last := events[-1]["id"] if events else 0) < folder.status()["latest_event"]:
+        events += until(f"{folder.name} has the events after {last}", partial(folder.get, f"events?after={last}"))
     awards, loads, standing_bids = (folder.get(path) for path in ("awards", "loads", "standing-bids"))
     note("view", version=folder.status()["deployment"], awards=awards, events=events, loads=loads["loads"], standing_bids=standing_bids)
     for award in awards[:: len(awards) // 2 + 1]:
@@ -89,13 +94,17 @@ def note_the_record(operators: Operators, last_round: int) -> None:
     operators.logbook.note("named", operators=sorted({operator for status in operators.statuses() for operator in status["named"]}))
 
 
-def note_the_end(operators: Operators, folders: list[Folder]) -> None:
+def note_the_end(operators: Operators, folders: list[Folder], latecomers: list[Folder]) -> None:
     """Once every load has had its last round."""
     last_round = operators.window()["round"] + 6
     while operators.window()["round"] <= last_round + 1:
         operators.run("admin", "close", operators.market)
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(partial(note_folder, operators, last_round), folders))
+    for folder in latecomers:
+        folder.start()
+        note_lists(operators, last_round, folder)
+        folder.kill()
     note_the_record(operators, last_round)
     operators.machines.terminate(operators.honest)
 
@@ -135,9 +144,7 @@ def play(operators: Operators, arguments: argparse.Namespace) -> None:
         floor.is_over.set()
     for thread in threads:
         thread.join(PATIENCE_S)
-    for folder in latecomers:
-        folder.start()
-    note_the_end(operators, [folder for party in parties for folder in party.folders] + latecomers)
+    note_the_end(operators, [folder for party in parties for folder in party.folders], latecomers)
 
 
 def record(folder: Path, arguments: argparse.Namespace) -> None:

@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -20,6 +21,7 @@ from traders import Floor
 
 TOLERATED = 2
 UNAIDED_S = 40
+OVERLOAD_S_MAX = 45
 Links = list[tuple[int, int]]
 
 
@@ -100,15 +102,23 @@ class Troubles:
         for process in [*loops, *self.machines.processes.values()]:
             hold_to({sorted(cores)[self.floor.seed % len(cores)]}, process)
         self.floor.haste.set()
-        try:
-            yield
-        finally:
+
+        def relieve() -> None:
             self.floor.haste.clear()
             for loop in loops:
                 loop.kill()
                 loop.wait()
-            for process in self.machines.processes.values():
+            for process in list(self.machines.processes.values()):
                 hold_to(cores, process)
+
+        # A trouble may wait for a command, which on a crowded machine would then run out of patience.
+        timer = threading.Timer(OVERLOAD_S_MAX, relieve)
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            relieve()
 
     @contextmanager
     def wrong_clocks(self) -> Iterator[None]:
@@ -257,7 +267,7 @@ class Troubles:
         self.operators.run("admin", "shards", self.operators.market, next(self.shards))
 
     def upgrade(self, build: Path) -> None:
-        """One operator at a time, as the runbook says but for the moment, and then the agents."""
+        """One operator at a time, as the runbook says but for the moment. Each agent follows at its next start."""
         for operator in self.some(7):
             self.say("upgrade", operator, build.name)
             self.near_the_close()
