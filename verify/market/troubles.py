@@ -275,6 +275,7 @@ class Troubles:
             self.machines.builds[operator] = build
             self.machines.start([operator])
             self.recover()
+            self.say("  closes have moved by", self.operators.window()["close_moved_ms"], "ms")
         self.operators.binary = build / "bulkhead"
 
 
