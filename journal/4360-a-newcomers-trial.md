@@ -22,7 +22,7 @@ The worst finds were in the step for loads after an upgrade. Its tests had asked
 
 - **Most repeating loads were not yet drafts when the user resumed the drafts.** The old release ran a load in every second round, so it was nearly always in auction or posted. It ran once more, was announced as `load.expired`, and only then became a draft.
   The first answer was a sentence, to repeat the step later. It left the false event, so `resume` now takes such loads at once. A second trial showed them running on.
-- **That mend makes another event common.** Resuming is a change, and a change whose load is awarded meanwhile is refused. So `load.refused` followed `load.awarded` under one reference. It still does, and the manual says that the award stands.
+- **That mend makes another event common.** Resuming is a change, and a change whose load is awarded meanwhile is refused. So `load.refused` followed `load.awarded` under one reference. That event is now called `posting.refused`, which this trial did not run again.
 - **More drafts than one round's quota could not be resumed at all**, since a request went whole or not at all. Resuming them one by one was a wrong guess: each request takes a sheet, and that quota ran out instead. `resume` now takes as many as fit.
 - **Rounds that are missed during the stop run for seconds each**, before any bidder has the new release. The runbook now puts the next deadline off first.
 - **A motion showed only 32 bits of a key that it admitted**, so approvers could not check it. It now shows whole keys.
