@@ -36,6 +36,11 @@ One run of `benchmarks/table.py one --core-each` at 1680818f, on a VM of 32 core
 **It misses the targets of 2.5 and 2 s, and does not count**, since it lost timely bids. The clearing alone fills the one core for 2.5 s. It was not run again on later code.
 The table's rows of shares add up to over 100% with `--core-each`, so do not use them there. They seem to set the whole machine's counters against the workers' cores.
 
+## Region's flow in rounds of 10 s
+One run of `benchmarks/day.py --rounds 36 --day 36 --seed 292463` at 1680818f, on the same VM: six minutes, with 568,309 bids. **It failed.** In the twelve rounds with the burst, 578 sheets were refused as late.
+Its check counted 164,611 results as right, 281 as wrong and 1,004 as missing. The refused sheets may explain both, but we did not show that, and kept no logs.
+The slowest 1% waited 4.1 s for a listing, against a target of 3 s, 0.56 s for receipts and 1.7 s for results.
+
 ## What the page of figures had before
 These are of 7954e6a6 against 5a4d5fe7, and were not run again: `fleet` took 4.94 s with 105 exchanges, and `freight` with 40 carriers 5.72 s with 110.
 The whole page, with its comparisons against 8b2c8d8 and from 7 to 112 workers, is `docs/performance.md` at aa7379d8.
