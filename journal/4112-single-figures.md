@@ -38,7 +38,7 @@ The table's rows of shares add up to over 100% with `--core-each`, so do not use
 
 ## Region's flow in rounds of 10 s
 One run of `benchmarks/day.py --rounds 36 --day 36 --seed 292463` at 1680818f, on the same VM: six minutes, with 568,309 bids. **It failed.** In the twelve rounds with the burst, 578 sheets were refused as late.
-Its check counted 164,611 results as right, 281 as wrong and 1,004 as missing. The refused sheets may explain both, but we did not show that, and kept no logs.
+Its check counted 164,611 results as right, 281 as wrong and 1,004 as missing. It compares with all planned bids, refused ones too, so refusals must cause some of both. We did not show that they caused all, and kept no logs.
 The slowest 1% waited 4.1 s for a listing, against a target of 3 s, 0.56 s for receipts and 1.7 s for results.
 
 ## What the page of figures had before
