@@ -193,11 +193,11 @@ mod tests {
     #[test]
     fn a_receipts_place_does_not_show_whose_sheets_are_beside_it() {
         let ledger = ledger(1);
-        let key = operator_key(OperatorId(0));
         let [first, second, others] = ["a", "b", "c"].map(|it| Digest::of("sheet", &it));
-        let is_between = |other: u32, round: u64| {
+        let is_between = |other: u32, round: u64, operator: u8| {
+            let key = operator_key(OperatorId(operator));
             let sheets = vec![(10, first), (20, second), (other, others)];
-            let signer = (ledger.roster(), OperatorId(0), &key);
+            let signer = (ledger.roster(), OperatorId(operator), &key);
             let window = Window {
                 round,
                 ..Window::first(0)
@@ -212,8 +212,12 @@ mod tests {
         };
         // One time in three, whatever its number. In the parties' order it would be never, always and never.
         for other in [5, 15, 25] {
-            let times = (0..300).filter(|round| is_between(other, *round)).count();
+            let times = (0..300)
+                .filter(|round| is_between(other, *round, 0))
+                .count();
             assert!((70..130).contains(&times), "{other}: {times}");
         }
+        // Whoever lacks the signer's key cannot work the order out.
+        assert!((0..300).any(|round| is_between(15, round, 0) != is_between(15, round, 1)));
     }
 }

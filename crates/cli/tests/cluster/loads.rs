@@ -163,7 +163,10 @@ impl Market {
         let (_, events) = self.shipper.ask("GET /v1/events", "");
         let events = events.as_array().unwrap().iter();
         let own = events.filter(|it| it["data"]["reference"] == *reference.to_string());
-        let types = own.filter_map(|it| it["type"].as_str()?.strip_prefix(prefix));
+        let types = own.filter_map(|it| match it["type"].as_str()? {
+            refusal @ "posting.refused" if prefix == "load." => Some(refusal),
+            other => other.strip_prefix(prefix),
+        });
         Vec::from_iter(types).join(" ")
     }
 }
