@@ -97,7 +97,7 @@ pub struct Exchange {
     pub is_posted_to: bool,
     /// Whether posters send their own inputs with their postings.
     pub has_terms: bool,
-    /// Whether the first poster's first request posts a load and cancels it. Other cancellations come by chance.
+    /// Whether the first poster's first request posts a load and cancels it, and posts another with terms. Else both come by chance.
     pub is_sure_to_cancel: bool,
     /// Whether loads may have several runs, and are replaced and cancelled in later rounds.
     pub has_lasting_loads: bool,

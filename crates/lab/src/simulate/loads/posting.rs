@@ -179,7 +179,14 @@ pub fn draw_posts(
             ..Post::cancel(0)
         });
         posts[0].load = exchange.draw_load(party, window, None, random);
-        requests.entry(moments[0]).or_default().posts = posts.into();
+        let mut loads = std::iter::from_fn(|| exchange.draw_load(party, window, None, random));
+        let with_terms = Post {
+            version: Some(2),
+            load: loads.find(|it| !it.inputs.is_empty() || !exchange.has_terms),
+            ..Post::cancel(1)
+        };
+        let request = requests.entry(moments[0]).or_default();
+        request.posts = posts.into_iter().chain([with_terms]).collect();
         return requests;
     }
     // Loads that last must often be left alone, and the others have references of their own round.
