@@ -41,6 +41,10 @@ One run of `benchmarks/day.py --rounds 36 --day 36 --seed 292463` at 1680818f, o
 Its check counted 164,611 results as right, 281 as wrong and 1,004 as missing. It compares with all planned bids, refused ones too, so refusals must cause some of both. We did not show that they caused all, and kept no logs.
 The slowest 1% waited 4.1 s for a listing, against a target of 3 s, 0.56 s for receipts and 1.7 s for results.
 
+**The same seed at 486fc03e,** one run each. On 32 cores it passed: nothing refused, and all 165,896 results right. The slowest 1% waited 3.5 s for a listing, 0.19 s for receipts and 1.46 s for results.
+Held to 14 cores for 24 rounds, 172 sheets were refused, each submitted under 0.35 s before its close. The check then counted 732 results as wrong and 683 as missing. Judged by the saved sheets alone, all 112,791 were right, and each missing one belonged to a party whose own sheet was refused.
+So the check blames refusals on the results, and should go by saved sheets. The first run's counts are explained only by this likeness.
+
 ## What the page of figures had before
 These are of 7954e6a6 against 5a4d5fe7, and were not run again: `fleet` took 4.94 s with 105 exchanges, and `freight` with 40 carriers 5.72 s with 110.
 The whole page, with its comparisons against 8b2c8d8 and from 7 to 112 workers, is `docs/performance.md` at aa7379d8.
