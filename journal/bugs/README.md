@@ -592,3 +592,4 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [4201](4201-three-finds-about-loads.md) | Terms were called saved too early, a new device lacked events, and a draft was called expired |
 | [4142](4142-a-bid-straight-after-a-close.md) | A test bid before the round had its loads |
 | [4143](4143-terms-that-came-by-chance.md) | A test relied on terms that came by chance |
+| [4144](4144-no-load-was-offered-in-the-demo.md) | No load was offered in one run of the demo |
