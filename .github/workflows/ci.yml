@@ -21,6 +21,15 @@ jobs:
       - uses: actions/checkout@v4
       - run: .ci/run
 
+  long:
+    if: github.event_name != 'schedule'
+    # One of these tests takes 17 GiB, which the smallest hosted runner lacks. The variable names a larger one.
+    runs-on: ${{ vars.LARGE_RUNNER || 'ubuntu-latest' }}
+    timeout-minutes: 180
+    steps:
+      - uses: actions/checkout@v4
+      - run: .ci/run long
+
   # This is not part of .ci/run, which must pass on machines that reach only the package registries.
   advisories:
     runs-on: ubuntu-latest
