@@ -38,6 +38,11 @@ impl Intake {
         self.outages.note_lag(lag);
     }
 
+    /// Likewise: the line to this peer has been cut for as long as an outage takes, so no lag excuses its silence.
+    pub fn note_cut(&mut self, peer: OperatorId, now: Instant) {
+        self.outages.note_cut(peer, now);
+    }
+
     /// The earlier windows that this shard waits for have been cleared. Until then it takes bids up
     /// to its close like any other, but its rush has not begun, and it seals only after t + 1
     /// peers.

@@ -18,6 +18,7 @@
 //! Computing takes no time, unless a machine is told to [charge for it](Machine::charge_for_work).
 //! Set `BULKHEAD_LOG` (say to `bulkhead=debug`) to see the nodes' logs, stamped with virtual time.
 
+mod cuts;
 pub mod damage;
 mod disk;
 mod executor;

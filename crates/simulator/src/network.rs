@@ -1,6 +1,7 @@
 //! Who can reach whom, and in what weather.
 
 use crate::{
+    cuts::{self, Cut},
     executor::{Executor, Process},
     pipe,
 };
@@ -74,7 +75,7 @@ pub struct Wires {
 struct State {
     weather: LinkConditions,
     local_weather: BTreeMap<String, LinkConditions>,
-    cuts: BTreeMap<String, BTreeMap<String, u32>>,
+    cuts: BTreeMap<String, BTreeMap<String, Cut>>,
     /// The bytes a second that each connection brings to a machine, where that is limited.
     rates: BTreeMap<String, u64>,
     /// The lines that all connections to a machine share.
@@ -199,13 +200,13 @@ impl Wires {
 
     pub fn change_cuts(&self, from: &str, to: &str, change: i32) {
         let mut state = self.state.lock();
-        let cuts = state
+        let cut = state
             .cuts
             .entry(from.into())
             .or_default()
             .entry(to.into())
             .or_default();
-        *cuts = cuts.saturating_add_signed(change);
+        cut.change(change, self.executor.elapsed());
     }
 
     pub fn is_cut(&self, from: &str, to: &str) -> bool {
@@ -214,7 +215,14 @@ impl Wires {
             .cuts
             .get(from)
             .and_then(|cuts| cuts.get(to))
-            .is_some_and(|&cuts| cuts > 0)
+            .is_some_and(Cut::is_on)
+    }
+
+    /// For long enough to be noticed.
+    pub fn was_cut(&self, from: &str, to: &str, since: Duration) -> bool {
+        let state = self.state.lock();
+        let cut = state.cuts.get(from).and_then(|cuts| cuts.get(to));
+        cut.is_some_and(|it| it.is_noticed(since, self.executor.elapsed()))
     }
 
     pub fn set_dark(&self, machine: &str, is_dark: bool) {
@@ -321,6 +329,10 @@ impl Port {
 }
 
 impl Network for Port {
+    fn watch_cuts(&self) -> Arc<dyn bulkhead_host::backend::Cuts> {
+        Arc::new(cuts::Watch::new(self.clone()))
+    }
+
     fn time_arrivals(&self, from_now: Range<Duration>) {
         let now = self.elapsed();
         let shift = now + from_now.start..now + from_now.end;
@@ -395,6 +407,10 @@ impl Network for Port {
             }
             if listening.key != *peer && kind.checks_peer() {
                 return Err(ErrorKind::PermissionDenied.into());
+            }
+            if kind == LinkKind::Counterpart {
+                let far = listening.port.machine.clone();
+                self.process.counterparts.lock().insert(far, peer.clone());
             }
             let (ours, theirs) = pipe::pair((self, key.public()), (&listening.port, peer), kind);
             listening

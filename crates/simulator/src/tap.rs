@@ -133,6 +133,10 @@ impl<T: Tap> Network for TappedNetwork<T> {
         self.network.time_arrivals(from_now);
     }
 
+    fn watch_cuts(&self) -> Arc<dyn bulkhead_host::backend::Cuts> {
+        self.network.watch_cuts()
+    }
+
     fn links(&self) -> Vec<LinkReport> {
         self.network.links()
     }

@@ -61,6 +61,22 @@ pub fn is_acknowledged(stream: &TcpStream) -> bool {
     linux::TcpInfo::of(stream).is_some_and(|info| info.unanswered() == 0)
 }
 
+/// Whether two attempts in a row have had no answer, and nothing has for so long. Other systems do not say.
+#[cfg(not(target_os = "linux"))]
+pub fn is_cut_for(_: &TcpStream, _span: Duration) -> bool {
+    false
+}
+
+#[cfg(target_os = "linux")]
+pub fn is_cut_for(stream: &TcpStream, span: Duration) -> bool {
+    linux::TcpInfo::of(stream).is_some_and(|info| {
+        let silence = Duration::from_millis(info.since_acknowledgement_came_ms.into());
+        // From far away, the answer to the first keep-alive comes only after the second has left.
+        let round_trip = Duration::from_micros(info.round_trip_us.into());
+        info.unanswered() >= 2 && silence >= span.max(span / 2 + 2 * round_trip)
+    })
+}
+
 /// No data has come for at least so long. Other systems do not say.
 #[cfg(not(target_os = "linux"))]
 pub fn silence(_: &TcpStream) -> Duration {
@@ -131,7 +147,10 @@ mod linux {
         pub unacknowledged_segments: u32,
         _losses_and_sendings: [u32; 6],
         pub since_data_came_ms: u32,
-        _statistics: [u32; 22],
+        pub since_acknowledgement_came_ms: u32,
+        _limits: [u32; 2],
+        pub round_trip_us: u32,
+        _statistics: [u32; 18],
         pub unsent_bytes: u32,
     }
 
@@ -206,6 +225,7 @@ mod linux {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::super::{
+        cuts::Lines,
         network::tune,
         quic::{Profile, Upgrade},
         sockets::{Class, Duplex, Sockets},
@@ -313,6 +333,30 @@ mod tests {
         // Unasked, the kernel would send its first after a minute.
         let tested = timeout(Duration::from_secs(50), testing).await;
         assert!(tested.is_ok(), "no keep-alive was sent");
+    }
+
+    /// Neither end's process does anything, or ours has filled the buffers of a peer that does not read.
+    #[tokio::test]
+    async fn a_watch_finds_a_cut_between_silent_processes_and_takes_no_slow_reader_for_one() {
+        let lines = Lines::default();
+        let peers = [0, 1, 2].map(|it| bulkhead_primitives::SecretKey::from_seed(&[it; 32]));
+        let mut ends = Vec::new();
+        for peer in &peers {
+            let (ours, theirs) = connection(|_| ()).await;
+            lines.add(peer.public(), &ours.0);
+            ends.push((ours, theirs));
+        }
+        let watch = lines.watch();
+        let more_than_fits = vec![7; 64 << 20];
+        let writing = timeout(Duration::from_secs(1), ends[1].0.write_all(&more_than_fits));
+        assert!(writing.await.is_err());
+        cut_off(&ends[2].1);
+        sleep(Duration::from_secs(5)).await;
+        SockRef::from(&ends[2].1).detach_filter().expect("a filter");
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(watch.take(), [peers[2].public().clone()].into());
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(watch.take(), [].into());
     }
 
     #[tokio::test]

@@ -25,6 +25,17 @@ pub fn set_usual(socket: SockRef) -> io::Result<()> {
     )
 }
 
+/// One for each second of silence. The connection lasts as long without an answer as any other.
+pub fn set_watchful(stream: &TcpStream) -> io::Result<()> {
+    let patience = SILENCE_BEFORE_PROBES + PROBE_INTERVAL * LOST_PROBES_MAX;
+    SockRef::from(stream).set_tcp_keepalive(
+        &TcpKeepalive::new()
+            .with_time(SILENCE_IN_A_HURRY)
+            .with_interval(SILENCE_IN_A_HURRY)
+            .with_retries(patience.as_secs() as u32),
+    )
+}
+
 /// Has the kernel send one now, if it can. [`set_usual`] must follow after [`HURRY_TIME`].
 pub fn hurry(stream: &TcpStream) -> bool {
     let soon = TcpKeepalive::new().with_time(SILENCE_IN_A_HURRY);

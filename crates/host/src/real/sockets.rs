@@ -534,7 +534,7 @@ impl Socket {
 
     fn check_delivery(&self) {
         let mut is_undelivered = self.is_undelivered.lock();
-        let delivery = (self.stream.read().as_ref()).map(|it| Delivery::of(it.fd.get_ref()));
+        let delivery = self.with_stream(Delivery::of);
         match delivery {
             Some(Delivery::UnderWay) => self.sockets.note_undelivered(self.this.clone()),
             Some(Delivery::Complete) | None => *is_undelivered = false,
@@ -544,7 +544,7 @@ impl Socket {
 
     /// See [`Sender::is_acknowledged`](crate::Sender::is_acknowledged).
     pub fn is_acknowledged(&self) -> bool {
-        (self.stream.read().as_ref()).is_some_and(|it| delivery::is_acknowledged(it.fd.get_ref()))
+        self.with_stream(delivery::is_acknowledged) == Some(true)
     }
 
     /// See [`Sender::send_keep_alive`](crate::Sender::send_keep_alive).
@@ -564,16 +564,26 @@ impl Socket {
         true
     }
 
+    /// Whether the peer's machine has answered nothing for so long, although ours has tried again.
+    pub fn is_cut_for(&self, span: Duration) -> bool {
+        self.with_stream(|it| delivery::is_cut_for(it, span)) == Some(true)
+    }
+
+    /// `None` once it is closed.
+    pub fn with_stream<T>(&self, call: impl FnOnce(&TcpStream) -> T) -> Option<T> {
+        Some(call(self.stream.read().as_ref()?.fd.get_ref()))
+    }
+
     /// All that has been read came at least so long ago.
     pub fn least_age(&self) -> Duration {
-        let silence = (self.stream.read().as_ref()).map(|it| delivery::silence(it.fd.get_ref()));
+        let silence = self.with_stream(delivery::silence);
         let timed = (self.arrivals.get()).map(|it| it.lock().read().time.elapsed());
         silence.max(timed).unwrap_or_default()
     }
 
     /// `None` once it is closed, and where the kernel does not say.
     pub fn segments(&self) -> Option<delivery::Segments> {
-        delivery::Segments::of(self.stream.read().as_ref()?.fd.get_ref())
+        self.with_stream(delivery::Segments::of)?
     }
 
     /// Closes the connection, and has the kernel forget what it has not delivered.

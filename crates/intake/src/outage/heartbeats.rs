@@ -108,7 +108,7 @@ impl Outages {
             able_since: self.touch.able_since(situation.seat.me),
             lag: self.touch.lag,
             disk_wait: self.ability.disk_wait(now),
-            owed: self.owed(situation),
+            owed: self.owed(),
         };
         let has_quorum_answered =
             self.fresh_answers().count() + 1 >= situation.committee().quorum();

@@ -75,7 +75,7 @@ impl Outages {
         } else {
             clock + move_time
         };
-        let mut proposed = rush_start + self.owed(situation);
+        let mut proposed = rush_start + self.owed();
         if is_in_dispute {
             proposed = proposed.min(self.close + DISPUTED_MOVE_MAX);
         }

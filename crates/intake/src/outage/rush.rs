@@ -2,9 +2,6 @@
 //!
 //! A move gives back what the outage took. Bidders must also find the workers again and resend, so it leaves
 //! at least a *tail*. That grows with the outage, as their pauses do.
-//!
-//! Our own reckoning may be too generous, if we were away for longer than the rest. So we go by that of t + 1
-//! peers if it is less. One of them is honest, so cheaters cannot shorten the time.
 
 use super::{Outages, Situation};
 use bulkhead_primitives::{Instant, Time};
@@ -107,24 +104,18 @@ impl Outages {
     }
 
     /// For how long the shard must take bids from now on.
-    pub(super) fn owed(&self, situation: Situation) -> Duration {
+    pub(super) fn owed(&self) -> Duration {
         if self.proposing.is_proposal_bare {
             return self.least_time;
         }
         let overrun = (self.steady_since().unwrap_or(self.now)).since(self.close_instant());
-        let own = self.rush.left.max(timing::TAIL_MIN + overrun / 2);
-        let answers = self.heard.values().map(|(_, last)| last);
-        let answers = answers.filter(|it| self.is_fresh_answer(it));
-        let mut claims = Vec::from_iter(answers.map(|it| it.account.owed));
-        claims.sort_unstable();
-        let vouched = claims.get(situation.committee().faults()).copied();
-        let owed = own.min(vouched.unwrap_or(own));
-        (owed.max(timing::TAIL_MIN).max(self.time_left())).min(self.least_time)
+        let owed = self.rush.left.max(timing::TAIL_MIN + overrun / 2);
+        owed.max(self.time_left()).min(self.least_time)
     }
 
     /// The least of that which makes another move needless. Only the tail has time to spare.
-    pub(super) fn needed(&self, situation: Situation) -> Duration {
-        let owed = self.owed(situation);
+    pub(super) fn needed(&self) -> Duration {
+        let owed = self.owed();
         let unspared = owed.min(self.rush.left);
         unspared.max(owed.saturating_sub(timing::MOVE_TIME))
     }

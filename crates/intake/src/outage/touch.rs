@@ -2,7 +2,7 @@
 //!
 //! A heartbeat may be late because its sender is short of cores, or because we are. So silence only makes us
 //! wait. The heartbeat that ends it says whether its sender was able throughout, and how far it lagged. Then
-//! only the rest of the gap counts, which is the network's.
+//! only the rest of the gap counts, which is the network's. All of it counts if the kernel has found the line cut.
 
 use super::{Outages, RushAccount, Situation};
 use bulkhead_primitives::{Instant, OperatorId};
@@ -31,6 +31,8 @@ struct Able {
     lags: Duration,
     /// When its disk last had kept nothing waiting either.
     prompt_at: Instant,
+    /// When we last found the line to it cut.
+    cut_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -69,12 +71,17 @@ impl Touch {
             since_by_its_account: account.able_since,
             lags,
             prompt_at: Instant::LONG_AGO,
+            cut_at: None,
         });
         if able.since_by_its_account != account.able_since {
             able.since_by_its_account = account.able_since;
             able.lags = lags;
         }
-        let excused = lags.saturating_sub(able.lags).min(timing::HANG_AFTER);
+        let excused = if able.cut_at >= Some(able.stretch.until) {
+            Duration::ZERO
+        } else {
+            lags.saturating_sub(able.lags).min(timing::HANG_AFTER)
+        };
         if until.since(able.stretch.until) >= timing::OUTAGE_AFTER + excused {
             able.stretch.since = until;
         }
@@ -123,6 +130,12 @@ impl Outages {
     /// `None` unless we still are.
     pub(super) fn steady_since(&self) -> Option<Instant> {
         self.in_touch_since().and(self.steady()).map(|it| it.since)
+    }
+
+    pub fn note_cut(&mut self, peer: OperatorId, now: Instant) {
+        if let Some(able) = self.touch.operators.get_mut(&peer) {
+            able.cut_at = Some(now);
+        }
     }
 
     pub fn note_lag(&mut self, lag: Duration) {

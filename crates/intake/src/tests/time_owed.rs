@@ -217,6 +217,22 @@ fn nor_does_a_little_lag_excuse_a_network_that_was_down() {
     assert!(moved >= 4.0, "{moved}");
 }
 
+#[test]
+fn nor_does_any_lag_once_the_kernel_has_found_the_lines_cut() {
+    let moved = Scene::new().run(|scene| {
+        let is_noticed = scene.is_in(&(-7.0..-6.5));
+        let now = scene.now();
+        for node in &mut scene.bench.nodes {
+            node.intake.note_lag(timing::INTAKE_TICK);
+            for peer in (0..7).filter(|_| is_noticed) {
+                node.intake.note_cut(OperatorId(peer), now);
+            }
+        }
+        scene.bench.loss = f64::from(scene.is_in(&(-9.0..-6.5)));
+    });
+    assert!(moved >= 3.0, "{moved}");
+}
+
 /// Two are dead, and each of operator 0's flushes takes 4 s.
 fn with_a_slow_disk(scene: &mut Scene) {
     scene.stop(5..7, &(-30.0..300.0));

@@ -301,10 +301,8 @@ fn an_honest_party_loses_no_sheet_however_many_others_flood() {
     );
 }
 
-/// Finding 1463. All five that are left must be heard from. At the slowest the signatures alone take two rounds, and
-/// round 3 waits for their results.
+/// Finding 1463. All five that are left must be heard from.
 #[test]
-#[should_panic(expected = "late results have moved a later close, at 640 times slower")]
 fn no_close_moves_when_a_bare_quorum_is_starved() {
     for slower_by in [8, 16, 32].map(|times| times * SLOWER_BY) {
         let outcome = overload(
@@ -314,21 +312,27 @@ fn no_close_moves_when_a_bare_quorum_is_starved() {
             async |clock| pause(clock, 0..2, -11.0..1.0).await,
         );
         outcome.assert_overload_cost_no_sheet();
-        let moves = moves(&outcome.staged);
         assert!(
-            moves.iter().all(|moved| moved.shard.window.round >= 3),
+            moves(&outcome.staged).is_empty(),
             "starved workers have moved the close, at {slower_by} times slower"
-        );
-        assert!(
-            moves.is_empty(),
-            "late results have moved a later close, at {slower_by} times slower"
         );
     }
 }
 
+/// The signatures alone take four rounds, and no round closes before the third before it is stored.
+#[test]
+#[should_panic(expected = "late results have moved a later close")]
+fn nor_when_its_results_are_three_rounds_late() {
+    let fault = async |clock: &Clock| pause(clock, 0..2, -11.0..1.0).await;
+    let outcome = overload(32 * SLOWER_BY, 4.0, |_| 100, fault);
+    outcome.assert_overload_cost_no_sheet();
+    let moves = moves(&outcome.staged);
+    assert!(moves.iter().all(|moved| moved.shard.window.round >= 3));
+    assert!(moves.is_empty(), "late results have moved a later close");
+}
+
 /// Three operators are cut off from the other four for 3 s of the rush.
 #[test]
-#[should_panic(expected = "lag has hidden a cut")]
 fn a_short_cut_between_starved_workers_moves_the_close() {
     for slower_by in [8, 32].map(|times| times * SLOWER_BY) {
         let fault = async |clock: &Clock| {

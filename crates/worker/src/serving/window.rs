@@ -175,8 +175,16 @@ impl WindowTask {
         {
             self.local.archive.published(previous).await;
         }
-        self.backlog_is_short().await;
-        let since = loads::until_listed(&self.local, self.window.round).await;
+        let mut since = loads::until_listed(&self.local, self.window.round).await;
+        if self.backlog_is_short().now_or_never().is_none() {
+            self.backlog_is_short().await;
+            // Bidders have lacked nothing meanwhile, unless the wait has outlasted the close.
+            let view = self.worker.view();
+            let close = (view.deployment(self.window.deployment)).close_of(self.window);
+            if self.worker.host.wall_clock() >= close {
+                since = self.worker.host.now();
+            }
+        }
         self.queue.send(IntakeEvent::Ready(since));
     }
 

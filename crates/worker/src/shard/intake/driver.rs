@@ -377,6 +377,10 @@ impl IntakeDriver {
         if self.intake.is_close_near(&self.view.ledger) {
             let meter = self.lag_meter.get_or_insert_with(|| LagMeter::start(host));
             (self.intake).note_lag(meter.read(now, tick.due + 2 * TICK_SLACK));
+            let roster = self.view.ledger.roster();
+            for peer in (meter.cuts.take().iter()).filter_map(|key| roster.operator(key)) {
+                self.intake.note_cut(peer, now);
+            }
         } else {
             self.lag_meter = None;
         }

@@ -1,10 +1,18 @@
-//! How late the intake driver's ticks come for want of cores. That is no outage, as standing still would be.
+//! How late the intake driver's ticks come for want of cores. That is no outage, as standing still or a cut
+//! in the network would be.
 
-use bulkhead_host::{Host, backend::Standstills};
+use bulkhead_host::{
+    Host,
+    backend::{CUT_MIN, Cuts, Standstills},
+};
 use bulkhead_primitives::Instant;
+use bulkhead_protocol::timing;
 use std::{mem, sync::Arc, time::Duration};
 
+const _: () = assert!(CUT_MIN.as_millis() == timing::OUTAGE_AFTER.as_millis());
+
 pub struct LagMeter {
+    pub cuts: Arc<dyn Cuts>,
     standstills: Arc<dyn Standstills>,
     read_at: Instant,
     /// By then.
@@ -15,6 +23,7 @@ impl LagMeter {
     pub fn start(host: &Host) -> Self {
         let standstills = host.watch_standstills();
         Self {
+            cuts: host.watch_cuts(),
             read_at: host.now(),
             stood_still: standstills.total(),
             standstills,
