@@ -10,6 +10,7 @@ mod extracts;
 mod first_raise;
 mod inboxes;
 mod key_change;
+mod last_second;
 mod later_keys;
 mod loads;
 mod mirror;
