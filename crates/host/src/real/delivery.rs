@@ -6,6 +6,8 @@
 //! the timeout, and an idle one that loses a single keep-alive probe. So we ask the kernel how many
 //! of its attempts in a row have had no answer, and how long it means to wait for the next.
 
+#[cfg(target_os = "linux")]
+use super::tcp_info::TcpInfo;
 use std::{net::TcpStream, time::Duration};
 
 /// How often a connection that has something to deliver is looked at.
@@ -37,7 +39,7 @@ impl Delivery {
         const UNANSWERED_MAX: u8 = 3;
         const WAIT_MAX: Duration = Duration::from_secs(12);
 
-        let Some(info) = linux::TcpInfo::of(stream) else {
+        let Some(info) = TcpInfo::of(stream) else {
             return Self::Complete;
         };
         if info.unanswered() >= UNANSWERED_MAX && info.wait() >= WAIT_MAX {
@@ -58,7 +60,7 @@ pub fn is_acknowledged(_: &TcpStream) -> bool {
 
 #[cfg(target_os = "linux")]
 pub fn is_acknowledged(stream: &TcpStream) -> bool {
-    linux::TcpInfo::of(stream).is_some_and(|info| info.unanswered() == 0)
+    TcpInfo::of(stream).is_some_and(|info| info.unanswered() == 0)
 }
 
 /// Whether two attempts in a row have had no answer, and nothing has for so long. Other systems do not say.
@@ -69,7 +71,7 @@ pub fn is_cut_for(_: &TcpStream, _span: Duration) -> bool {
 
 #[cfg(target_os = "linux")]
 pub fn is_cut_for(stream: &TcpStream, span: Duration) -> bool {
-    linux::TcpInfo::of(stream).is_some_and(|info| {
+    TcpInfo::of(stream).is_some_and(|info| {
         let silence = Duration::from_millis(info.since_acknowledgement_came_ms.into());
         // From far away, the answer to the first keep-alive comes only after the second has left.
         let round_trip = Duration::from_micros(info.round_trip_us.into());
@@ -85,7 +87,7 @@ pub fn silence(_: &TcpStream) -> Duration {
 
 #[cfg(target_os = "linux")]
 pub fn silence(stream: &TcpStream) -> Duration {
-    let millis = linux::TcpInfo::of(stream).map_or(0, |info| info.since_data_came_ms);
+    let millis = TcpInfo::of(stream).map_or(0, |info| info.since_data_came_ms);
     Duration::from_millis(millis.into()).saturating_sub(SILENCE_ERROR_MAX)
 }
 
@@ -120,7 +122,7 @@ impl Segments {
 
     #[cfg(target_os = "linux")]
     pub fn of(stream: &TcpStream) -> Option<Self> {
-        let info = linux::TcpCounts::of(stream)?;
+        let info = TcpInfo::whole_of(stream)?;
         Some(Self {
             sent: info.sent_segments,
             lost: info.resent_segments.wrapping_sub(info.duplicate_segments),
@@ -130,31 +132,7 @@ impl Segments {
 
 #[cfg(target_os = "linux")]
 mod linux {
-    use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl, sys::socket::getsockopt};
-    use std::{net::TcpStream, sync::LazyLock, time::Duration};
-
-    /// The start of the kernel's `struct tcp_info`, as it has been since Linux 4.6.
-    #[repr(C)]
-    pub struct TcpInfo {
-        _states: [u8; 2],
-        retransmits: u8,
-        /// Those that ask a peer without room whether it has some now. Any answer resets the count.
-        probes: u8,
-        backoff: u8,
-        _options: [u8; 3],
-        retransmission_timeout_us: u32,
-        _sizes: [u32; 3],
-        pub unacknowledged_segments: u32,
-        _losses_and_sendings: [u32; 6],
-        pub since_data_came_ms: u32,
-        pub since_acknowledgement_came_ms: u32,
-        _limits: [u32; 2],
-        pub round_trip_us: u32,
-        _statistics: [u32; 18],
-        pub unsent_bytes: u32,
-    }
-
-    sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfo);
+    use nix::{libc, setsockopt_impl, sockopt_impl};
 
     sockopt_impl!(
         WakeAfter,
@@ -163,63 +141,6 @@ mod linux {
         libc::SO_RCVLOWAT,
         usize
     );
-
-    /// A longer start of the same, as it has been since Linux 4.19.
-    #[repr(C)]
-    pub struct TcpCounts {
-        _states_and_times: [u32; 25],
-        pub resent_segments: u32,
-        _rates_and_bytes: [u32; 8],
-        pub sent_segments: u32,
-        _statistics: [u32; 19],
-        pub duplicate_segments: u32,
-    }
-
-    sockopt_impl!(
-        Counts,
-        GetOnly,
-        libc::IPPROTO_TCP,
-        libc::TCP_INFO,
-        TcpCounts
-    );
-
-    impl TcpCounts {
-        pub fn of(stream: &TcpStream) -> Option<Self> {
-            // `nix` panics if the kernel gives fewer bytes than were asked for.
-            static IS_KNOWN: LazyLock<bool> = LazyLock::new(|| release() >= Some((4, 19)));
-            if !*IS_KNOWN {
-                return None;
-            }
-            getsockopt(stream, Counts).ok()
-        }
-    }
-
-    fn release() -> Option<(u32, u32)> {
-        let text = std::fs::read_to_string("/proc/sys/kernel/osrelease").ok()?;
-        let mut numbers = text.split('.').map(|number| number.parse().ok());
-        Some((numbers.next()??, numbers.next()??))
-    }
-
-    impl TcpInfo {
-        pub fn of(stream: &TcpStream) -> Option<Self> {
-            getsockopt(stream, Info).ok()
-        }
-
-        pub fn unanswered(&self) -> u8 {
-            self.retransmits.max(self.probes)
-        }
-
-        /// Between the kernel's latest attempt and its next.
-        pub fn wait(&self) -> Duration {
-            let timeout = Duration::from_micros(self.retransmission_timeout_us.into());
-            // A retransmission doubles the timeout itself, and a probe does not.
-            if self.retransmits > 0 {
-                timeout
-            } else {
-                timeout.saturating_mul(2u32.saturating_pow(self.backoff.into()))
-            }
-        }
-    }
 }
 
 #[cfg(all(test, target_os = "linux"))]
