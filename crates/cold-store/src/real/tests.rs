@@ -4,15 +4,17 @@ use super::{folder::*, *};
 use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
+    task::{Context, Poll},
     thread,
     time::Instant,
 };
 use tempfile::tempdir;
+use tower_service::Service;
 
 fn is_unreachable<T>(outcome: Result<T, Failure>) -> bool {
     matches!(outcome, Err(Failure::Unreachable(_)))
@@ -120,14 +122,25 @@ fn bucket_that_answers(
     bucket(&endpoint, "here", "records", credentials).unwrap()
 }
 
-/// Finding 2142.
+/// Finding 2142. It wants a checksum, which the signature must cover.
 #[tokio::test]
 async fn a_locked_bucket_takes_our_writes() {
     let store = bucket_that_answers(|head| {
-        let has_checksum = head
+        // That of "text".
+        let has_checksum = head.contains(&"content-md5: HLJR7A1WjeapKbUgxK7Y0Q==".into());
+        let is_signed = head
             .iter()
-            .any(|it| it.starts_with("x-amz-checksum-sha256: "));
-        (if has_checksum { 200 } else { 400 }, "")
+            .any(|it| it.contains("SignedHeaders=content-md5;"));
+        (if has_checksum && is_signed { 200 } else { 400 }, "")
+    });
+    store.objects.put("note", "text".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn so_does_one_that_knows_none_of_the_newer_checksums() {
+    let store = bucket_that_answers(|head| {
+        let has_newer = head.iter().any(|it| it.starts_with("x-amz-checksum-"));
+        (if has_newer { 400 } else { 200 }, "")
     });
     store.objects.put("note", "text".into()).await.unwrap();
 }
@@ -171,4 +184,41 @@ fn a_node_that_has_made_no_call_also_starts_while_its_store_is_away() {
     folder(store.path(), data.path()).unwrap();
     fs::remove_dir(store.path()).unwrap();
     folder(store.path(), data.path()).unwrap();
+}
+
+/// Every name has these addresses.
+#[derive(Clone)]
+struct Addresses(Vec<SocketAddr>);
+
+impl<Name> Service<Name> for Addresses {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = std::io::Error;
+    type Future = std::future::Ready<Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Self::Error>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, _: Name) -> Self::Future {
+        std::future::ready(Ok(self.0.clone().into_iter()))
+    }
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_name_whose_first_address_drops_packets_is_reached_at_its_next() {
+    // A listener whose queue is full answers nothing.
+    let dead = tokio::net::TcpSocket::new_v4().unwrap();
+    dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let dead = dead.listen(0).unwrap();
+    let _queued = std::net::TcpStream::connect(dead.local_addr().unwrap()).unwrap();
+    let live = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut addresses = vec![live.local_addr().unwrap(); 8];
+    addresses[0] = dead.local_addr().unwrap();
+    let call = super::bucket::tcp(Addresses(addresses)).call("http://store.test".parse().unwrap());
+    let link = tokio::time::timeout(TIMEOUT, call).await.unwrap().unwrap();
+    assert_eq!(
+        link.inner().peer_addr().unwrap(),
+        live.local_addr().unwrap()
+    );
 }

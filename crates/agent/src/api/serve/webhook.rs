@@ -39,6 +39,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A name's addresses share it. Without it, a first address that drops packets would use up every attempt's time.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
 /// An answer's body is read only so that its connection can be used again.
@@ -100,11 +102,14 @@ impl Sender {
         if let Some(secure) = &self.secure {
             return Ok(secure.request(request));
         }
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let connector = HttpsConnectorBuilder::new()
             .with_provider_and_native_roots(default_provider())?
             .https_only()
             .enable_http1()
-            .build();
+            .wrap_connector(tcp);
         let secure = Client::builder(TokioExecutor::new()).build(connector);
         Ok(self.secure.insert(secure).request(request))
     }
