@@ -21,37 +21,35 @@ async fn bidders_link(host: &Host) -> (Link, Receiver) {
 }
 
 /// One frame comes before a close and one after it, and only then is either read.
-async fn assert_close_parts_frames(host: &Host) {
+/// Gives whether each passes for timely.
+async fn frames_around_a_close(host: &Host) -> [bool; 2] {
     let (bidder, mut receiver) = bidders_link(host).await;
     bidder.sender.send_now([Bytes::from("timely")]);
     host.sleep(PAUSE).await;
     let close = host.now();
     bidder.sender.send_now([Bytes::from("late")]);
     host.sleep(PAUSE).await;
-    let mut read = || {
-        let frame = receiver.try_recv();
+    let are_timely = ["timely", "late"].map(|frame| {
+        assert_eq!(receiver.try_recv(), Poll::Ready(Some(frame.into())));
         let age = receiver.least_age();
-        (frame, host.now() - age < close)
-    };
-    let timely = (Poll::Ready(Some("timely".into())), true);
-    assert!(read() == timely, "a later frame has made a timely one late");
-    assert_eq!(read(), (Poll::Ready(Some("late".into())), false));
-    assert_eq!(read().0, Poll::Pending);
+        host.now() - age < close
+    });
+    assert_eq!(receiver.try_recv(), Poll::Pending);
+    are_timely
 }
 
 #[test]
 fn a_frame_keeps_its_time_when_a_later_one_comes_before_it_is_read() {
     on_a_host(async |host| {
         host.time_arrivals(Duration::ZERO..Duration::from_secs(100));
-        assert_close_parts_frames(&host).await;
+        assert_eq!(frames_around_a_close(&host).await, [true, false]);
     });
 }
 
-/// The timekeeper then does not run either.
+/// The timekeeper then does not run either. Nothing tells the frames apart, so the intake moves the close.
 #[test]
-#[should_panic(expected = "a later frame has made a timely one late")]
-fn it_does_so_in_a_process_that_stands_still() {
-    on_a_host(async |host| assert_close_parts_frames(&host).await);
+fn in_a_process_that_stands_still_no_late_frame_passes_for_timely() {
+    on_a_host(async |host| assert_eq!(frames_around_a_close(&host).await, [false, false]));
 }
 
 #[test]

@@ -38,7 +38,7 @@ impl Intake {
         self.outages.note_lag(lag);
     }
 
-    /// Likewise: the line to this peer has been cut for as long as an outage takes, so no lag excuses its silence.
+    /// Likewise: the line to this peer has been cut, so no lag excuses its silence.
     pub fn note_cut(&mut self, peer: OperatorId, now: Instant) {
         self.outages.note_cut(peer, now);
     }

@@ -127,7 +127,13 @@ pub const RUSH_HEARTBEAT_TICKS: u32 = 2;
 /// If the close finds a quorum silent for this long, an outage may have begun. The operator waits for the next
 /// heartbeats, which come at every tick by then. A bid is in good time if it leaves so long before the close.
 pub const LAST_MOMENT: Duration = Duration::from_millis(250);
-/// The same for a commit or an appeal that has waited for this long.
+/// A bid that leaves its client so long before the close counts, whoever stands still meanwhile. If need be, the
+/// close moves.
+pub const LAST_SECOND: Duration = Duration::from_secs(1);
+/// The longest way from a client to a worker for which that holds.
+const ONE_WAY_MAX: Duration = Duration::from_millis(300);
+/// The close also waits for a commit or an appeal that has taken this long. And an operator that is silent for this
+/// long in the [`LAST_SECOND`] may have missed a timely bid.
 pub const OUTAGE_SUSPECTED_AFTER: Duration = Duration::from_millis(700);
 /// A quorum that is silent for this long is an outage. A busy peer is far quicker, and distance
 /// delays heartbeats without spacing them out. Heartbeats begin this long before the rush, so that
@@ -147,7 +153,26 @@ const _: () = assert!(
     is_less(INTAKE_TICK.saturating_mul(2), LAST_MOMENT),
     "one lost heartbeat must not delay a close"
 );
-const _: () = assert!(is_less(OUTAGE_SUSPECTED_AFTER, OUTAGE_AFTER));
+const _: () = assert!(
+    !is_less(
+        LAST_SECOND,
+        ONE_WAY_MAX.saturating_add(OUTAGE_SUSPECTED_AFTER)
+    ),
+    "a standstill from a timely bid's arrival until the close is noticed"
+);
+const _: () = assert!(
+    is_less(
+        INTAKE_TICK.saturating_mul(3 * RUSH_HEARTBEAT_TICKS),
+        OUTAGE_SUSPECTED_AFTER
+    ),
+    "two lost heartbeats must not move a close"
+);
+const _: () = assert!(
+    is_less(LAST_SECOND, OUTAGE_SUSPECTED_AFTER.saturating_mul(2)),
+    "a silence counts for twice its length after its end, which must cover the last second"
+);
+const _: () =
+    assert!(is_less(LAST_MOMENT, OUTAGE_SUSPECTED_AFTER) && is_less(LAST_SECOND, OUTAGE_AFTER));
 const _: () = assert!(
     is_less(OUTAGE_AFTER, SUSPECT_AFTER),
     "an honest peer denies an outage in time, or has seen it"

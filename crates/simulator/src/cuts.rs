@@ -14,6 +14,8 @@ pub struct Cut {
     began: Duration,
     /// When the latest ended that was long enough to be noticed.
     long_one_ended: Option<Duration>,
+    /// When the latest [interruption](crate::World::interrupt) ends.
+    pub mended_at: Duration,
 }
 
 impl Cut {

@@ -156,6 +156,19 @@ impl World {
         self.wires.change_cuts(from.name(), to.name(), -1);
     }
 
+    /// [Cuts](Self::cut) both ways for so long. But connections lose nothing: TCP sends it again, after pauses that
+    /// double.
+    pub async fn interrupt(&self, one: &Machine, other: &Machine, span: Duration) {
+        let mended_at = self.executor.elapsed() + span;
+        for (from, to) in [(one, other), (other, one)] {
+            self.cut(from, to);
+            self.wires.set_mended_at(from.name(), to.name(), mended_at);
+        }
+        self.executor.timer_at(mended_at).await;
+        self.mend(one, other);
+        self.mend(other, one);
+    }
+
     /// A hash of all that has happened: which task ran when, and every byte sent.
     pub fn fingerprint(&self) -> u64 {
         self.executor.fingerprint()

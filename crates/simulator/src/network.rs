@@ -199,14 +199,24 @@ impl Wires {
     }
 
     pub fn change_cuts(&self, from: &str, to: &str, change: i32) {
-        let mut state = self.state.lock();
-        let cut = state
-            .cuts
-            .entry(from.into())
-            .or_default()
-            .entry(to.into())
-            .or_default();
-        cut.change(change, self.executor.elapsed());
+        self.with_cut(from, to, |cut| cut.change(change, self.executor.elapsed()));
+    }
+
+    pub fn set_mended_at(&self, from: &str, to: &str, moment: Duration) {
+        self.with_cut(from, to, |cut| cut.mended_at = moment);
+    }
+
+    fn with_cut(&self, from: &str, to: &str, change: impl FnOnce(&mut Cut)) {
+        let cuts = &mut self.state.lock().cuts;
+        let cuts = cuts.entry(from.into()).or_default();
+        change(cuts.entry(to.into()).or_default());
+    }
+
+    /// Zero unless the line has been interrupted.
+    pub fn mended_at(&self, from: &str, to: &str) -> Duration {
+        let state = self.state.lock();
+        let cut = state.cuts.get(from).and_then(|cuts| cuts.get(to));
+        cut.map_or(Duration::ZERO, |it| it.mended_at)
     }
 
     pub fn is_cut(&self, from: &str, to: &str) -> bool {

@@ -23,6 +23,8 @@ const NOTICE_MAX: Duration = Duration::from_secs(5);
 /// How long the kernel goes on resending to a peer that has vanished, before it gives the
 /// connection up.
 const RESEND_TIME: Duration = Duration::from_secs(15);
+/// What it waits beyond a round trip before it first resends.
+const RESEND_MARGIN: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 struct Pipe {
@@ -45,6 +47,22 @@ struct Flow {
     is_stuck: bool,
     /// The latest frame was lost, or its acknowledgement was.
     is_overdue: bool,
+    /// When TCP sends again what an interruption has lost.
+    resent_at: Duration,
+}
+
+impl Flow {
+    /// When a frame that is written now gets through an interruption. TCP doubles its pause each time, and later
+    /// frames wait for the first.
+    fn departure(&mut self, now: Duration, mended_at: Duration, round_trip: Duration) -> Duration {
+        self.resent_at = self.resent_at.max(now);
+        let mut pause = round_trip + RESEND_MARGIN;
+        while self.resent_at < mended_at {
+            self.resent_at += pause;
+            pause *= 2;
+        }
+        self.resent_at
+    }
 }
 
 impl Pipe {
@@ -104,16 +122,18 @@ struct Inward {
 }
 
 impl Inward {
-    /// As on a real host, that is when the link's latest frame came, unless the arrivals were timed.
+    /// As on a real host, that is when the link's latest frame came, unless the arrivals were timed. A paused process
+    /// times none.
     fn known_arrival(&self, arrival: Duration, flow: &Flow) -> Duration {
         let now = self.port.wires.executor.elapsed();
         let behind = flow.frames.range(..=(now, u64::MAX)).next_back();
         let Some((&(latest, _), _)) = behind else {
             return arrival;
         };
-        let spans = self.port.process.timed_spans.lock();
+        let process = &self.port.process;
+        let spans = process.timed_spans.lock();
         let spans = spans.iter().filter(|span| arrival <= span.end);
-        let looks = spans.map(|span| span.start.max(arrival));
+        let looks = spans.map(|span| process.first_ran(span.start.max(arrival)));
         looks.fold(latest, Duration::min)
     }
 }
@@ -242,12 +262,15 @@ impl Route {
         executor.note(&frame);
         let mut flow = self.pipe.flow.lock();
         let first = flow.latest.is_none();
-        let lost = cut || executor.chance(weather.loss);
+        let mended_at = (self.port.wires).mended_at(&self.port.machine, &self.far.machine);
+        let now = executor.elapsed();
+        let lost = (cut && mended_at <= now) || executor.chance(weather.loss);
         let distance = self
             .port
             .wires
             .distance(&self.port.machine, &self.far.machine);
-        let arrival = executor.elapsed() + distance + executor.span_in(&weather.delay);
+        let departure = flow.departure(now, mended_at, 2 * distance);
+        let arrival = departure + distance + executor.span_in(&weather.delay);
         let is_disowned = !lost && self.is_disowned();
         // TCP at its worst: it backs off so far that no resent packet meets the machine when it is
         // back.

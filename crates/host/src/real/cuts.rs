@@ -15,7 +15,9 @@ const NAP: Duration = Duration::from_millis(100);
 
 /// The connections that we have dialled to counterparts.
 #[derive(Clone, Default)]
-pub struct Lines(Arc<Mutex<Vec<(PublicKey, Weak<Socket>)>>>);
+pub struct Lines(Arc<Mutex<Vec<Line>>>);
+
+type Line = (PublicKey, Weak<Socket>);
 
 #[derive(Default)]
 struct Watch(Mutex<BTreeSet<PublicKey>>);

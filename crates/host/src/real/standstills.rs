@@ -1,7 +1,7 @@
 //! Telling a process that stood still from one that was busy. A thread that only sleeps is woken on time
 //! however many tasks wait, and late only if the process or its machine was stopped.
 
-use crate::backend::Standstills;
+use crate::backend::{STANDSTILL_MIN, Standstills};
 use parking_lot::Mutex;
 use std::{
     sync::{Arc, Weak},
@@ -9,8 +9,6 @@ use std::{
 };
 
 const NAP: Duration = Duration::from_millis(100);
-/// A crowded machine may keep any thread waiting for less than this.
-const STANDSTILL_MIN: Duration = Duration::from_millis(500);
 
 /// One thread for the process, which runs only while somebody asks.
 #[derive(Default)]

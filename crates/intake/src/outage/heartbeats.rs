@@ -74,7 +74,7 @@ impl Outages {
             self.round_trips.add(from, self.now.since(heartbeat.echo));
         }
         if let Some(unable_for) = heartbeat.unable_for {
-            (self.touch).note_able(from, unable_for, &heartbeat.account, self.now);
+            self.note_able(from, unable_for, &heartbeat.account);
         }
         self.heard.insert(from, (self.now, heartbeat));
     }
@@ -86,8 +86,9 @@ impl Outages {
             return outgoing;
         }
         let period = timing::INTAKE_TICK * timing::RUSH_HEARTBEAT_TICKS;
-        // At the close and after an outage, bidders are waiting for each step.
-        let is_turn = (!situation.is_closed && self.time_left() < timing::OUTAGE_SUSPECTED_AFTER)
+        // Just before the close, short silences must be measured well. After it, and after an outage, bidders are
+        // waiting for each step.
+        let is_turn = (!situation.is_closed && self.time_left() < timing::OUTAGE_AFTER)
             || self.has_seen_outage(situation)
             || ticks.is_multiple_of(timing::RUSH_HEARTBEAT_TICKS.into())
             || self.now.since(self.last_heartbeat_sent) >= period;

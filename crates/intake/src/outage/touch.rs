@@ -3,8 +3,10 @@
 //! A heartbeat may be late because its sender is short of cores, or because we are. So silence only makes us
 //! wait. The heartbeat that ends it says whether its sender was able throughout, and how far it lagged. Then
 //! only the rest of the gap counts, which is the network's. All of it counts if the kernel has found the line cut.
+//!
+//! In the [last second](super::last_second) a shorter silence counts too.
 
-use super::{Outages, RushAccount, Situation};
+use super::{Outages, RushAccount, Situation, last_second::Silence};
 use bulkhead_primitives::{Instant, OperatorId};
 use bulkhead_protocol::timing;
 use std::{collections::BTreeMap, time::Duration};
@@ -33,6 +35,10 @@ struct Able {
     prompt_at: Instant,
     /// When we last found the line to it cut.
     cut_at: Option<Instant>,
+    /// When it last gave a sign of life, however long it had been unable by then.
+    heard_at: Instant,
+    /// Then it does not extend the quorum's stretch.
+    has_missed_close: bool,
 }
 
 #[derive(Default)]
@@ -60,6 +66,7 @@ impl Touch {
         unable_for: Duration,
         account: &RushAccount,
         now: Instant,
+        close: Instant,
     ) {
         let until = now - unable_for;
         let lags = self.lag.saturating_add(account.lag);
@@ -72,10 +79,15 @@ impl Touch {
             lags,
             prompt_at: Instant::LONG_AGO,
             cut_at: None,
+            heard_at: Instant::LONG_AGO,
+            has_missed_close: false,
         });
+        let mut silent_since = std::mem::replace(&mut able.heard_at, now);
         if able.since_by_its_account != account.able_since {
             able.since_by_its_account = account.able_since;
             able.lags = lags;
+            // If we lag, we may read the heartbeats from before and after its break together.
+            silent_since = silent_since.min(now - timing::OUTAGE_SUSPECTED_AFTER);
         }
         let excused = if able.cut_at >= Some(able.stretch.until) {
             Duration::ZERO
@@ -83,6 +95,16 @@ impl Touch {
             lags.saturating_sub(able.lags).min(timing::HANG_AFTER)
         };
         if until.since(able.stretch.until) >= timing::OUTAGE_AFTER + excused {
+            able.stretch.since = until;
+        }
+        let silence = Silence {
+            began: silent_since,
+            ended: now,
+            excused,
+        };
+        if silence.misses(close) {
+            able.has_missed_close = true;
+            // If it is we, our heartbeats tell the peers, who might excuse it by their own lag.
             able.stretch.since = until;
         }
         able.stretch.until = able.stretch.until.max(until);
@@ -93,7 +115,14 @@ impl Touch {
     }
 
     fn follow_quorum(&mut self, size: usize, now: Instant) {
-        let stretches = || self.operators.values().map(|it| it.stretch);
+        let has_any_missed_close = self.has_any_missed_close();
+        let present = self.operators.values().filter(|it| !it.has_missed_close);
+        let stretches = || present.clone().map(|it| it.stretch);
+        if has_any_missed_close && let Some(quorum) = &mut self.quorum {
+            // Those who have missed the close may have extended it before.
+            let until = reached_by(size, stretches().map(|it| it.until));
+            quorum.until = quorum.until.min(until.unwrap_or(Instant::LONG_AGO));
+        }
         while let Some(quorum) = &mut self.quorum {
             let adjoins = |it: &Stretch| it.since.since(quorum.until) < timing::OUTAGE_AFTER;
             match reached_by(size, stretches().filter(adjoins).map(|it| it.until)) {
@@ -102,9 +131,23 @@ impl Touch {
                 _ => break,
             }
         }
-        let until = reached_by(size, stretches().map(|it| it.until));
+        let until = reached_by(size, self.operators.values().map(|it| it.stretch.until));
         let next = until.map(|until| Stretch { since: now, until });
-        self.quorum = next.filter(|it| it.is_live(now)).or(self.quorum);
+        if let Some(next) = next.filter(|it| it.is_live(now)) {
+            self.quorum = Some(next);
+            self.forget_missed_close();
+        }
+    }
+
+    fn has_any_missed_close(&self) -> bool {
+        self.operators.values().any(|it| it.has_missed_close)
+    }
+
+    /// For a new stretch, or another close.
+    pub fn forget_missed_close(&mut self) {
+        for able in self.operators.values_mut() {
+            able.has_missed_close = false;
+        }
     }
 
     pub fn able_since(&self, operator: OperatorId) -> Instant {
@@ -116,8 +159,14 @@ impl Touch {
 impl Outages {
     /// `None` while we are out of touch.
     pub(super) fn in_touch_since(&self) -> Option<Instant> {
-        let quorum = self.touch.quorum.filter(|it| it.is_live(self.now));
-        quorum.map(|it| it.since)
+        let quorum = self.touch.quorum.filter(|it| it.is_live(self.now))?;
+        // Others who are silent may have missed the close too. Until we know, we must deny nobody's outage.
+        let is_stalled =
+            self.now.min(self.close_instant()).since(quorum.until) >= timing::LAST_MOMENT;
+        if is_stalled && self.touch.has_any_missed_close() {
+            return None;
+        }
+        Some(quorum.since)
     }
 
     /// The latest stretch in which we were both ready and in touch. Only that time counts towards a rush.
@@ -130,6 +179,16 @@ impl Outages {
     /// `None` unless we still are.
     pub(super) fn steady_since(&self) -> Option<Instant> {
         self.in_touch_since().and(self.steady()).map(|it| it.since)
+    }
+
+    pub(super) fn note_able(
+        &mut self,
+        operator: OperatorId,
+        unable_for: Duration,
+        account: &RushAccount,
+    ) {
+        let close = self.close_instant();
+        (self.touch).note_able(operator, unable_for, account, self.now, close);
     }
 
     pub fn note_cut(&mut self, peer: OperatorId, now: Instant) {
@@ -167,12 +226,20 @@ impl Outages {
                 disk_wait: self.ability.disk_wait(self.now),
                 ..RushAccount::default()
             };
-            (self.touch).note_able(situation.seat.me, unable_for, &account, self.now);
+            self.note_able(situation.seat.me, unable_for, &account);
         }
         if self.is_appeal_overdue(timing::OUTAGE_AFTER, situation) {
             self.touch.quorum = None;
-        } else {
-            (self.touch).follow_quorum(situation.committee().quorum(), self.now);
+            return;
+        }
+        let since = self.touch.quorum.map(|it| it.since);
+        (self.touch).follow_quorum(situation.committee().quorum(), self.now);
+        if since.is_some() && since != self.touch.quorum.map(|it| it.since) {
+            // One stretch can follow another at once. The peers have yet to answer about this break.
+            self.answered_since = None;
+            if self.was_in_touch && !situation.is_closed {
+                self.explain_loss_of_touch(situation);
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Whether the peers refute or confirm an outage that we have seen: rule O2.
 
 use super::{Heartbeat, OutageStatus, Outages};
-use bulkhead_primitives::Committee;
+use bulkhead_primitives::{Committee, Instant};
 use bulkhead_protocol::timing;
 
 impl Outages {
@@ -29,12 +29,26 @@ impl Outages {
             .map(|heartbeat| &heartbeat.outage_status)
     }
 
-    /// Whether some honest peer has been in touch all through the rush, or has sealed.
+    /// Whether some honest peer has been in touch all through the rush, or has sealed. Peers that fell silent
+    /// before the close are waited for as long as any others.
     pub(super) fn is_refuted(&self, committee: Committee) -> bool {
-        self.fresh_answers()
-            .filter(|answer| **answer == OutageStatus::NoOutage)
+        if self.clock >= self.close + timing::SUSPECT_AFTER {
+            return self.is_refuted_at_close(committee);
+        }
+        self.denials_since(Instant::LONG_AGO) >= committee.one_honest()
+    }
+
+    /// An earlier denial says nothing of the last second, which its sender may have missed.
+    pub(super) fn is_refuted_at_close(&self, committee: Committee) -> bool {
+        self.denials_since(self.close_instant() - timing::LAST_MOMENT) >= committee.one_honest()
+    }
+
+    fn denials_since(&self, moment: Instant) -> usize {
+        let recent = self.heard.values().filter(|(at, _)| *at >= moment);
+        let answers = recent.filter(|(_, last)| self.is_fresh_answer(last));
+        answers
+            .filter(|(_, last)| last.outage_status == OutageStatus::NoOutage)
             .count()
-            >= committee.one_honest()
     }
 
     /// Whether we may sign a report of the outage that we have seen.

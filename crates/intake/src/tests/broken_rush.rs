@@ -18,6 +18,13 @@ fn set_time(bench: &mut Bench, elapsed: Duration) {
     }
 }
 
+/// Lets a silence of this tick pass for want of cores. So it moves no close, even in the last second.
+pub(super) fn lag(bench: &mut Bench) {
+    for node in &mut bench.nodes {
+        node.intake.note_lag(timing::INTAKE_TICK);
+    }
+}
+
 /// One tick, in which the `deaf` hear nothing, although they are heard.
 fn tick(bench: &mut Bench, deaf: Range<usize>) {
     for operator in 0..7 {
@@ -36,7 +43,7 @@ fn tick(bench: &mut Bench, deaf: Range<usize>) {
 }
 
 /// The sheet reaches all seven a second before the close. From then on their links lose everything,
-/// but not for so long that it is an outage.
+/// but that passes for lag.
 #[test]
 fn a_timely_sheet_counts_although_its_sightings_are_lost_until_the_close() {
     let sent = LEAD - SECOND;
@@ -47,6 +54,7 @@ fn a_timely_sheet_counts_although_its_sightings_are_lost_until_the_close() {
         let mut elapsed = Duration::ZERO;
         while elapsed < LEAD + 3 * SECOND {
             elapsed += timing::INTAKE_TICK;
+            lag(&mut bench);
             set_time(&mut bench, elapsed);
             if elapsed == sent {
                 bench.send(&sheet, 0..7);
@@ -105,6 +113,7 @@ fn a_sheet_that_is_never_sighted_puts_off_a_seal_only_after_a_gap_and_by_a_secon
         while bench.ledger.seals(SHARD).is_empty() {
             elapsed += timing::INTAKE_TICK;
             assert!(elapsed <= LEAD + delay + 2 * timing::INTAKE_TICK * gap.as_secs() as u32);
+            lag(&mut bench);
             set_time(&mut bench, elapsed);
             let is_gap = (LEAD - gap..LEAD).contains(&elapsed);
             tick(&mut bench, if is_gap { 0..7 } else { 0..0 });

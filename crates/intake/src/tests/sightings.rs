@@ -229,7 +229,7 @@ fn every_saved_sheet_is_agreed_whichever_sightings_are_lost() {
     assert!(saved_in_all > 100, "{saved_in_all} saved");
 }
 
-/// The links between the operators lose what is sent for a second, which is no outage. The bidder
+/// The links between the operators lose what is sent for a second, which passes for lag. The bidder
 /// would send the sheet again only after the close.
 #[test]
 fn a_timely_sheet_is_saved_although_its_sightings_and_the_first_requests_for_them_are_lost() {
@@ -240,6 +240,7 @@ fn a_timely_sheet_is_saved_although_its_sightings_and_the_first_requests_for_the
     let mut elapsed = Duration::ZERO;
     while elapsed < LEAD + Duration::from_secs(1) {
         elapsed += timing::INTAKE_TICK;
+        super::broken_rush::lag(&mut bench);
         for Node { intake, .. } in &mut bench.nodes {
             let clock = CLOSE - LEAD + elapsed;
             intake.set_time(Instant::default() + elapsed, clock, &bench.ledger);

@@ -7,17 +7,17 @@ use super::{
 use std::{collections::VecDeque, ops::Range};
 
 /// All times are in seconds from the scheduled close.
-struct Scene {
-    bench: Bench,
+pub(super) struct Scene {
+    pub bench: Bench,
     tenths: i32,
     log_delay: f64,
     submitted: VecDeque<(f64, MoveClose)>,
     /// Operators 5 and 6 say that nothing is owed, that there was no outage, and that they lag without end.
-    has_cheaters: bool,
+    pub has_cheaters: bool,
 }
 
 impl Scene {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self {
             bench: scheduled_bench(),
             tenths: -10 * LEAD.as_secs() as i32,
@@ -27,7 +27,7 @@ impl Scene {
         }
     }
 
-    fn time(&self) -> f64 {
+    pub fn time(&self) -> f64 {
         f64::from(self.tenths) / 10.0
     }
 
@@ -35,17 +35,17 @@ impl Scene {
         Duration::from_millis((self.tenths * 100 + LEAD.as_millis() as i32) as u64)
     }
 
-    fn now(&self) -> Instant {
+    pub fn now(&self) -> Instant {
         Instant::default() + self.elapsed()
     }
 
-    fn is_in(&self, span: &Range<f64>) -> bool {
+    pub fn is_in(&self, span: &Range<f64>) -> bool {
         span.contains(&self.time())
     }
 
     /// Runs until the shard is full, and gives by how much the close has moved. `faults` comes before each tick.
     /// An operator that is not up neither ticks nor hears.
-    fn run(&mut self, mut faults: impl FnMut(&mut Self)) -> f64 {
+    pub fn run(&mut self, mut faults: impl FnMut(&mut Self)) -> f64 {
         let mut close = CLOSE;
         while self.bench.ledger.seals(SHARD).len() < 5 {
             close = (self.bench.ledger.deployment(0).unwrap()).close_of(SHARD.window);
@@ -99,7 +99,7 @@ impl Scene {
         }
     }
 
-    fn stop(&mut self, operators: Range<usize>, span: &Range<f64>) {
+    pub fn stop(&mut self, operators: Range<usize>, span: &Range<f64>) {
         let is_up = !self.is_in(span);
         for node in &mut self.bench.nodes[operators] {
             node.is_up = is_up;

@@ -8,6 +8,7 @@ mod appeals;
 mod cheaters;
 mod disks;
 mod gateways;
+mod last_second;
 mod one_close;
 mod overload;
 mod stages;

@@ -67,7 +67,7 @@ const VERIFY_SHEETS_MIN: usize = 8;
 /// For so long before the close, no signature is verified while sheets wait to be read or taken.
 const LAST_DASH: Duration = Duration::from_secs(3);
 /// For so long before and after it, the host times the arrivals.
-const TIMED_SPAN: Duration = Duration::from_secs(1);
+const TIMED_SPAN: Duration = timing::LAST_SECOND;
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 

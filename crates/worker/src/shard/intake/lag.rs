@@ -3,13 +3,15 @@
 
 use bulkhead_host::{
     Host,
-    backend::{CUT_MIN, Cuts, Standstills},
+    backend::{CUT_MIN, Cuts, STANDSTILL_MIN, Standstills},
 };
 use bulkhead_primitives::Instant;
 use bulkhead_protocol::timing;
 use std::{mem, sync::Arc, time::Duration};
 
-const _: () = assert!(CUT_MIN.as_millis() == timing::OUTAGE_AFTER.as_millis());
+// The shortest silence that can move a close must not pass for lag.
+const _: () = assert!(CUT_MIN.as_millis() == timing::OUTAGE_SUSPECTED_AFTER.as_millis());
+const _: () = assert!(STANDSTILL_MIN.as_millis() < timing::OUTAGE_SUSPECTED_AFTER.as_millis());
 
 pub struct LagMeter {
     pub cuts: Arc<dyn Cuts>,
