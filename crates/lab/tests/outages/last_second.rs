@@ -196,7 +196,7 @@ fn nor_one_that_is_mended_before_it() {
 fn a_pause_that_can_have_cost_no_timely_sheet_moves_nothing() {
     for (victims, seconds) in [
         (Victims::AllSeven, -0.3..0.1),
-        (Victims::AllSeven, -2.5..-1.5),
+        (Victims::AllSeven, -3.1..-2.1),
         (Victims::TwoBesideTwoCheaters, -1.1..0.2),
     ] {
         let moved = assert_in_time_counts(victims, Trouble::Pause, seconds);
