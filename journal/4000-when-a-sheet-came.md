@@ -74,3 +74,5 @@ A worker whose whole process stands still has no marks for that time. If three o
 The same holds for as long as the kernel keeps the thread itself waiting. `it_does_so_in_a_process_that_stands_still` in `host` is expected to fail. The simulator does not model this.
 
 A frame that came over QUIC, or through a sibling, has the time at which it was read.
+
+**Later.** Such a standstill now [moves the close](5130-five-must-receive-in-the-last-second.md), and the simulator models it.

@@ -2,7 +2,7 @@
 
 [Once lag counted as no outage](3020-lag-is-no-outage.md), two promises were narrowed. Both have their old words again.
 
-The three changes below are finished, but came after this release's protocol was frozen. They are in ce904186 and **not in the product**, and both gaps have tests that are expected to fail.
+The three changes below were finished in ce904186, after that release's protocol was frozen. They [came into the product later](bugs/5132-cuts-and-backlogs-under-lag.md).
 With them, the tests of `intake`, the lab's of outages, hops, clocks, loads and spares, and the client's of failover and overload passed. A real kernel's cut was tested in `host` alone.
 
 ## A cut between workers that lag (P24)
