@@ -9,4 +9,4 @@
 **Mend.** One call of our own, into a zeroed structure, and only the length of the answer says which fields there are. It is `unsafe`, since no library that we use gives that length.
 With too short an answer the host knows what it does on other systems: it finds no cuts, and dates no unread bytes by the kernel.
 
-**Test.** `short-tcp-info.py` runs an agent under QEMU.
+**Test.** `verify/scenarios/5133-a-short-tcp-info.sh` cuts the answer to 4 bytes with a preloaded library.
