@@ -9,3 +9,6 @@
 **Not done.** `admin close` could wait until the window is agreed, which would spare scripts this race, the manual's example among them. It would then hang while workers are down, where it returns today.
 
 In the same run `five_administrators_found_a_cluster_that_two_operators_stay_away_from` failed, since no node answered `bulkhead found` within its default of 2 s. That test is unchanged.
+
+**Mended later.** With the keys of a quorum, `admin close --round` now returns once the window is agreed, as it always did without `--round`. The test's wait is gone again. While workers are down, the command waits for its `--patience`, and then says that it is not done.
+With fewer keys it still returns once its own operators have been asked, and says so, since one script may speak for several administrators in turn.

@@ -184,7 +184,8 @@ enum Action {
     },
     /// Close a window now
     ///
-    /// With the keys of a quorum, it closes the windows before it too. With fewer, it waits for those.
+    /// With the keys of a quorum, it closes the windows before it too, and returns once no more bids can count.
+    /// With fewer, it waits for those windows, and returns once your operators have been asked.
     Close {
         /// The name under which the program is deployed
         deployment: String,
@@ -525,17 +526,24 @@ impl AdminSession {
             }
         }
         self.admin.close(window).await;
-        // Only control nodes have answered, and one that loses its disk forgets what it was asked.
-        if let Some(round) = round {
+        // The window may wait for other administrators, who need not act while this one does.
+        if !self.is_alone {
             return Ok(format!(
-                "asked to close round {round}, stage {stage}. Bids may count for as long as `bulkhead status` shows it open"
+                "asked to close round {}, stage {stage}. Bids may count for as long as `bulkhead status` shows it open",
+                window.round
             ));
         }
-        // Until the log has fixed it, the next `close` would find this very window open, and close
-        // no other.
-        while self.find(name).await?.0.first_open() == window {
+        // Until the log has fixed it, bids may count, the next round has no loads, and the next `close` would find
+        // this very window open.
+        let mut open = deployment.first_open();
+        while open <= window {
             self.host.sleep(POLL).await;
+            // Only control nodes have answered, and one that loses its disk forgets what it was asked.
             self.admin.close(window).await;
+            let earlier = std::mem::replace(&mut open, self.find(name).await?.0.first_open());
+            if open > earlier {
+                self.progress.notify_one();
+            }
         }
         Ok(format!(
             "closed round {}, stage {}",

@@ -72,8 +72,6 @@ fn a_resting_load_and_a_saved_one_are_awarded_on_their_terms() {
 
     exchange.refound(3, once);
     exchange.ok("admin close lane --round 3");
-    // That returns once the operators will close. Round 4 has no loads until they have.
-    exchange.ok("bidder carrier --round 3 results");
     for auction in [0, 1] {
         let offer = r#"{"linehaul":500,"fuel":0,"transit":4}"#;
         exchange.ok(&format!(
