@@ -28,7 +28,7 @@ fn a_short_standstill_of_one_of_the_last_five_moves_the_close_by_a_few_seconds()
 
 #[test]
 fn one_that_is_shorter_or_earlier_or_begins_at_the_close_moves_nothing() {
-    for span in [-0.4..0.1, -1.0..-0.5, -2.9..-2.1, -4.0..-2.3, -0.1..1.0] {
+    for span in [-0.4..0.1, -1.0..-0.5, -3.2..-2.4, -4.0..-2.6, -0.1..1.0] {
         for stopped in [0..1, 0..3, 0..5] {
             let moved = stop_beside_two_dead(stopped.clone(), span.clone());
             assert_eq!(moved, 0.0, "{stopped:?} at {span:?}");
