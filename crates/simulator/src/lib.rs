@@ -18,6 +18,7 @@
 //! Computing takes no time, unless a machine is told to [charge for it](Machine::charge_for_work).
 //! Set `BULKHEAD_LOG` (say to `bulkhead=debug`) to see the nodes' logs, stamped with virtual time.
 
+mod cuts;
 pub mod damage;
 mod disk;
 mod executor;
@@ -153,6 +154,19 @@ impl World {
 
     pub fn mend(&self, from: &Machine, to: &Machine) {
         self.wires.change_cuts(from.name(), to.name(), -1);
+    }
+
+    /// [Cuts](Self::cut) both ways for so long. But connections lose nothing: TCP sends it again, after pauses that
+    /// double.
+    pub async fn interrupt(&self, one: &Machine, other: &Machine, span: Duration) {
+        let mended_at = self.executor.elapsed() + span;
+        for (from, to) in [(one, other), (other, one)] {
+            self.cut(from, to);
+            self.wires.set_mended_at(from.name(), to.name(), mended_at);
+        }
+        self.executor.timer_at(mended_at).await;
+        self.mend(one, other);
+        self.mend(other, one);
     }
 
     /// A hash of all that has happened: which task ran when, and every byte sent.

@@ -67,7 +67,7 @@ const VERIFY_SHEETS_MIN: usize = 8;
 /// For so long before the close, no signature is verified while sheets wait to be read or taken.
 const LAST_DASH: Duration = Duration::from_secs(3);
 /// For so long before and after it, the host times the arrivals.
-const TIMED_SPAN: Duration = Duration::from_secs(1);
+const TIMED_SPAN: Duration = timing::LAST_SECOND;
 /// What a party is charged for each sheet that we look through to find its own.
 const SHEET_SEARCH_BYTES: usize = 8;
 
@@ -377,6 +377,10 @@ impl IntakeDriver {
         if self.intake.is_close_near(&self.view.ledger) {
             let meter = self.lag_meter.get_or_insert_with(|| LagMeter::start(host));
             (self.intake).note_lag(meter.read(now, tick.due + 2 * TICK_SLACK));
+            let roster = self.view.ledger.roster();
+            for peer in (meter.cuts.take().iter()).filter_map(|key| roster.operator(key)) {
+                self.intake.note_cut(peer, now);
+            }
         } else {
             self.lag_meter = None;
         }
