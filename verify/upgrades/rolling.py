@@ -66,7 +66,7 @@ EDITS: dict[str, list[Edit]] = {
             "CostModel::OPENED_BIT, bulkhead_circuit::changed!(_version, CostModel::OPENED_BIT / 8, PRODUCT_PRICE))",
         ),
     ],
-    "protocol": [("protocol/src/release.rs", "newest: FIRST_PROTOCOL,", "newest: FIRST_PROTOCOL + 1,")],
+    "protocol": [("protocol/src/release.rs", "newest: SECOND_PROTOCOL,", "newest: SECOND_PROTOCOL + 1,")],
 }
 
 

@@ -9,6 +9,7 @@ use crate::{
     ledger::{Entry, Ledger},
     limits::{Capacity, Quota},
     motion::{ApprovedMotion, Bidder, Change, Program, Schedule},
+    release::{PROTOCOLS, Release},
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
     sheet::{Bid, Header, Sheet, SheetId},
     sighting::{CheckedSighting, SightedSheet},
@@ -145,6 +146,20 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
             .expect("a valid motion");
     }
     ledger
+}
+
+/// Has every operator log this release's protocols, which moves the ledger to the newest.
+pub fn raise_protocol(ledger: &mut Ledger) {
+    for operator in ledger.roster().committee().operators() {
+        let release = Release {
+            name: "fixture".into(),
+            protocols: PROTOCOLS,
+            circuits: Digest::ZERO,
+            previous_circuits: None,
+        };
+        let word = sign(ledger, operator, ledger.next_release(operator, release));
+        ledger.apply(&Entry::Release(word)).expect("a valid word");
+    }
 }
 
 pub fn sign<T: Statement>(ledger: &Ledger, signer: OperatorId, statement: T) -> Signed<T> {

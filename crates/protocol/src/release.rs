@@ -14,10 +14,13 @@ pub type ProtocolVersion = u32;
 /// The one on which a cluster of this [format](crate::genesis::FORMAT) starts. Format 12 has had 12 and 13.
 pub const FIRST_PROTOCOL: ProtocolVersion = 14;
 
+/// The second of this format. `docs/protocol/governance.md` lists the rules that begin with it.
+pub const SECOND_PROTOCOL: ProtocolVersion = 15;
+
 /// Those of this release.
 pub const PROTOCOLS: Protocols = Protocols {
     oldest: FIRST_PROTOCOL,
-    newest: FIRST_PROTOCOL,
+    newest: SECOND_PROTOCOL,
 };
 
 const NAME_BYTES_MAX: usize = 64;

@@ -83,6 +83,8 @@ pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
 /// After this long a silent link is given up, and a control node that hears no quorum takes itself
 /// for cut off.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+/// A new cluster's first rule waits this long at most for the cluster to raise its protocol.
+pub const FIRST_RAISE_WAIT: Duration = Duration::from_secs(15);
 /// A worker that has a spare gives a sign of life this often.
 pub const SPARED_HEARTBEAT: Duration = Duration::from_millis(250);
 /// If rounds wait for a worker that has been silent for this long, its spare takes over.

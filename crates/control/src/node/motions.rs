@@ -326,6 +326,9 @@ impl ControlNode {
         if !self.rejoin.is_recorded() {
             return None;
         }
+        if matches!(motion.change, Change::Deploy { .. }) && self.awaits_first_raise() {
+            return None;
+        }
         let mut refused = self.motions.refused.iter();
         if let Some((_, reason)) = refused.find(|(other, _)| *other == attempt) {
             return Some(self.motions.refuse(id, attempt, reason.clone()));

@@ -39,6 +39,17 @@ impl ControlNode {
             self.approve_raise(version);
         }
     }
+
+    /// Whether a new cluster's first rule should wait, so that no member and no round of it ever comes
+    /// under the older protocol. Founders on an older release may never raise it, so the wait ends.
+    pub(super) fn awaits_first_raise(&mut self) -> bool {
+        let version = self.context.config.release.protocols.newest;
+        if self.ledger.protocol() >= version || !self.ledger.deployments().is_empty() {
+            return false;
+        }
+        let now = self.context.host.now();
+        now < *self.raise_awaited_since.get_or_insert(now) + timing::FIRST_RAISE_WAIT
+    }
 }
 
 /// The oldest of the releases that our processes run, unless the log has it.

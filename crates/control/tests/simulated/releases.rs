@@ -2,11 +2,12 @@
 
 use crate::{
     checkpoints::{force_skipping, play, start},
-    cluster::{ALL, Cluster},
+    cluster::{ALL, Cluster, deploy, program},
     simulate,
 };
 use bulkhead_control::Error;
 use bulkhead_protocol::{
+    admin::{Reply, Request},
     motion::{Change, Motion},
     release::{LacksProtocol, PROTOCOLS, ProtocolVersion},
 };
@@ -68,6 +69,26 @@ fn one_operator_keeps_no_new_cluster_on_an_old_protocol() {
             panic!("{failures:?}");
         };
         assert_eq!(wanted, NEXT);
+    });
+}
+
+#[test]
+fn a_new_cluster_is_on_the_newest_protocol_before_it_has_a_rule() {
+    simulate(1, async |cluster| {
+        for operator in ALL {
+            cluster.boot(operator);
+        }
+        // Without its worker's word, the seventh logs no release.
+        for operator in 0..LAGGARD {
+            cluster.boot_worker(operator, 0);
+        }
+        cluster.ready(&ALL[..6]).await;
+        cluster.enact(&ALL[..6], deploy(program())).await;
+        let status = cluster.ask(0, Request::Status).await;
+        let Reply::Status(status) = status else {
+            panic!("{status:?}");
+        };
+        assert_eq!(status.protocol, PROTOCOLS.newest);
     });
 }
 
