@@ -28,7 +28,7 @@ use bulkhead_client::{Admin, Client};
 use bulkhead_consensus::{Final, Verifier};
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
-use bulkhead_primitives::DeploymentId;
+use bulkhead_primitives::{DeploymentId, Window};
 use bulkhead_protocol::{
     genesis::SignedGenesis,
     ledger::{Deployment, Ledger},
@@ -112,6 +112,12 @@ impl PublicRecord {
     /// put it into a record that was fetched before.
     pub fn has_voucher(&self, voucher: &Voucher) -> Result<bool> {
         Ok(self.replay()?.has_voucher(voucher))
+    }
+
+    /// Whether the window was agreed before this log began, so that its voucher may be in an earlier one.
+    pub fn begins_after(&self, window: Window) -> Result<bool> {
+        let start = Replay::new(&self.genesis, self.starting.as_ref())?;
+        Ok(window < start.first_window(window.deployment))
     }
 
     /// Checks what the log and these records say of loads against each other, but not who signed the

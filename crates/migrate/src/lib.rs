@@ -6,6 +6,7 @@
 //! | a bidder's folder, or a phone's storage | [`bidder::convert`] | [`eleven::bidder::convert`] |
 //! | its agent's files | [`agent::import`] | the same |
 //! | the file of a proof | [`proof::convert`] | it had none |
+//! | the vouchers in an auditor's record | [`twelve::RecordLog`] | it had none |
 //!
 //! Old bytes are read only through frozen copies of the old types, which must never change. Each kind of
 //! data becomes today's in one function of `convert`, and is written by today's crates. Whoever changes a

@@ -2,14 +2,16 @@ use crate::{files, print_line};
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_audit::PublicRecord;
 use bulkhead_client::proof::{self, Claim, Proof};
-use bulkhead_protocol::genesis::Cluster;
+use bulkhead_migrate::twelve::RecordLog;
+use bulkhead_primitives::Roster;
+use bulkhead_protocol::{genesis::Cluster, voucher::Voucher};
 use serde_json::Value as Json;
 use std::{
     fs,
     path::{Path, PathBuf},
 };
 
-/// Check a proof of an award or of saved bids, offline
+/// Check a proof of a result, of saved bids or of a saved load, offline
 ///
 /// A party makes one with `bulkhead bidder HOME prove`, or downloads it from its agent.
 #[derive(Debug, clap::Args)]
@@ -50,18 +52,27 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     print_line("The proof is sound.")?;
     show("kind", &proves["kind"])?;
+    show("caution", &proves["caution"])?;
     show("cluster", &proves["cluster"])?;
     show("rule", &proves["rule"]["name"])?;
     show("program", &proves["rule"]["hash"])?;
-    let about_the_auction = ["round", "stage", "auction", "parameters", "party"];
+    let about_the_auction = ["round", "stage", "auction", "load", "parameters", "party"];
     for name in about_the_auction
         .into_iter()
-        .chain(["guilty", "public", "private"])
+        .chain(["reference", "guilty", "public", "private"])
     {
         show(name, &proves[name])?;
     }
     for bid in proves["bids"].as_array().into_iter().flatten() {
         show("bid", bid)?;
+    }
+    for row in proves["rows"].as_array().into_iter().flatten() {
+        let deed = if row["cancels"] == true {
+            "cancelled"
+        } else {
+            "posted"
+        };
+        show(deed, row)?;
     }
     // Anybody can make the proof of a result for a party that got nothing in it.
     if proves.get("private") == Some(&Json::Null) {
@@ -70,16 +81,41 @@ pub fn run(arguments: Arguments) -> Result<()> {
     show("limits", &proves["limits"])
 }
 
+/// An auditor's record, without its shards.
+enum Record {
+    Present(Box<PublicRecord>),
+    Earlier(Box<RecordLog>),
+}
+
+impl Record {
+    fn read(folder: &Path) -> Result<Self> {
+        Ok(match RecordLog::read(folder)? {
+            Some(log) => Self::Earlier(log.into()),
+            None => Self::Present(PublicRecord::read_log(folder)?.into()),
+        })
+    }
+
+    fn roster(&self) -> Option<Roster> {
+        match self {
+            Self::Present(record) => record.genesis.statement.roster(),
+            Self::Earlier(log) => log.roster(),
+        }
+    }
+
+    fn has_voucher(&self, voucher: &Voucher) -> Result<bool> {
+        match self {
+            Self::Present(record) => record.has_voucher(voucher),
+            Self::Earlier(log) => log.has_voucher(voucher),
+        }
+    }
+}
+
 fn check_against_record(proof: &Proof, folder: &Path) -> Result<()> {
     let Claim::Award { result, .. } = &proof.claim else {
         bail!("--record is for the proof of an award");
     };
-    let record = PublicRecord::read_log(folder)?;
-    let of_record = record
-        .genesis
-        .statement
-        .roster()
-        .context("the record has no committee")?;
+    let record = Record::read(folder)?;
+    let of_record = record.roster().context("the record has no committee")?;
     let of_proof = proof
         .subject
         .genesis
@@ -101,6 +137,13 @@ fn check_against_record(proof: &Proof, folder: &Path) -> Result<()> {
         "a refounding has declared that round void"
     );
     ensure!(may_have_voucher, "the record is of another cluster");
+    // A migration keeps the cluster's id, and begins a new log too.
+    if let Record::Present(record) = &record {
+        ensure!(
+            !record.begins_after(window)?,
+            "the record's log begins at a migration after that round; use a record that was fetched before it"
+        );
+    }
     bail!(
         "the record's log does not have this voucher: the record is older than the award, or the proof is forged"
     )

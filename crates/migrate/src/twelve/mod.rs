@@ -25,7 +25,7 @@ pub(crate) mod protocol;
 #[cfg(not(target_family = "wasm"))]
 mod operator;
 #[cfg(not(target_family = "wasm"))]
-pub use operator::{Plan, Report, Site};
+pub use operator::{Plan, RecordLog, Report, Site};
 
 pub const FORMAT: u32 = 12;
 /// The subfolder that keeps a node's old journals.

@@ -110,6 +110,12 @@ fn open_rounds_loads_and_awards_go_on_although_one_operator_lags_and_one_joins_l
         site.run(&format!("admin {words}"))
     });
     site.run("bidder rival audit").succeeds();
+    // The new log has no voucher of the time before, which is no sign of forgery.
+    site.run("audit --live rival --out record").succeeds();
+    let refusal = site
+        .run("verify ../expected/award.json --record record")
+        .fails();
+    assert!(refusal.contains("begins at a migration"), "{refusal}");
 }
 
 #[test]

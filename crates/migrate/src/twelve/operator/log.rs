@@ -70,9 +70,14 @@ impl Replay {
 
     /// Takes what these lots have beyond the tip, up to the first that is false.
     pub fn follow(&mut self, lots: &[Final]) -> Result<()> {
+        self.follow_showing(lots, |_| {})
+    }
+
+    /// `show` is given each entry that the ledger takes.
+    pub fn follow_showing(&mut self, lots: &[Final], mut show: impl FnMut(&Entry)) -> Result<()> {
         for lot in lots {
             if lot.view() > self.tip.view {
-                self.follow_lot(lot)?;
+                self.follow_lot(lot, &mut show)?;
             }
         }
         ensure!(
@@ -82,7 +87,7 @@ impl Replay {
         Ok(())
     }
 
-    fn follow_lot(&mut self, lot: &Final) -> Result<()> {
+    fn follow_lot(&mut self, lot: &Final, show: &mut impl FnMut(&Entry)) -> Result<()> {
         // Operators group blocks differently, so we may have the first ones.
         let chain = lot.blocks.iter().chain(&lot.descendants);
         let chain = Vec::from_iter(chain.filter(|block| block.view > self.tip.view));
@@ -107,7 +112,9 @@ impl Replay {
             let before = self.ledger.epoch_ends();
             self.tip = block.block_ref();
             for entry in entries(block) {
-                self.ledger.apply(&entry).ok();
+                if self.ledger.apply(&entry).is_ok() {
+                    show(&entry);
+                }
             }
             if self.ledger.epoch_ends() != before {
                 self.epoch.follows = block.view;

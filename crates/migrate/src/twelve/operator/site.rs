@@ -24,7 +24,7 @@ use bulkhead_protocol::{
 pub struct Site<'a> {
     key: SecretKey,
     me: OperatorId,
-    genesis: Genesis,
+    pub(super) genesis: Genesis,
     /// With the keys in the cluster's file.
     signers: Roster,
     vault: Vault,
