@@ -72,6 +72,7 @@ pub mod series;
 pub mod shards;
 pub mod sheet;
 pub mod shuffle;
+pub mod sides;
 pub mod sighting;
 pub mod snapshot;
 pub mod standing;

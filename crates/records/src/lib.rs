@@ -7,7 +7,7 @@
 //! | job | modules |
 //! | --- | --- |
 //! | what is stored, and where | [`archive`], [`record`], [`voucher_store`], `cold`, `scrub` |
-//! | who may read what | `audience`, `counterparties` |
+//! | who may read what | `audience`, `counterparties`, `winners` |
 //! | answering parties | [`results`], `watchers`, [`record_reader`], [`piece_reader`], [`news`], `news_index`, `page_index`, `long_page` |
 //! | making vouchers | `vouching` |
 //! | fetching what is missing | [`state_sync`], `batches`, `voucher_transfer`, [`handover`], `losses` |
@@ -43,6 +43,7 @@ mod voucher_transfer;
 mod vouching;
 pub mod watch;
 mod watchers;
+mod winners;
 
 pub use batches::{BATCH_WINDOWS_MAX, ShortRecord};
 pub use message::RecordMessage;

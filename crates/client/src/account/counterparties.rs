@@ -8,11 +8,15 @@
 //! The directory has no contacts. Those of the other side of an award come from the shard that has cleared it.
 
 use crate::{Client, Ending, Error, Opened, Published};
-use bulkhead_language::{interface::Shape, scalar::Scalar};
+use bulkhead_language::{
+    interface::{Output, Shape},
+    scalar::Scalar,
+};
 use bulkhead_primitives::{AuctionId, Party, Window};
 use bulkhead_protocol::{
     account::Profile,
     registry::{DIRECTORY_PAGE, Lookup},
+    sides,
 };
 use futures::{StreamExt, stream};
 use serde_json::Value;
@@ -68,7 +72,10 @@ impl Client {
         let is_known = |index| client.engine().is_known_to_operators(index);
         let are_known = Vec::from_iter((0..interface.outputs.len()).map(is_known));
         let award = interface.award_output().map(|it| &interface.outputs[it]);
-        let tells_winners = award.is_some_and(|it| it.is_party() && it.stage == window.stage);
+        let is_winner = |it: &Output| it.name == sides::WINNER && it.is_party();
+        let has_winner = interface.outputs.iter().any(is_winner);
+        let tells_winners =
+            award.is_some_and(|it| (it.is_party() || has_winner) && it.stage == window.stage);
         let mut named = BTreeMap::new();
         for result in &published.results {
             named.extend(

@@ -1,5 +1,6 @@
 //! An account whose device is stolen, and administrators who read each other's motions.
 
+mod contacts;
 mod open_rounds;
 
 use crate::*;
