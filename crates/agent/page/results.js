@@ -150,12 +150,11 @@ export class Results {
   // Files for `bulkhead verify`. An award has one for each stage with private outputs, or else for the last.
   #downloads({ round, stage, privateStages, auction }, bids) {
     const { stages } = this.#program;
-    const button = (words, kind, query = "") => {
-      const onclick = () =>
-        saveFile(`rounds/${round}/proofs/${auction}/${kind}${query}`, `${kind}-round-${round}-auction-${auction}.json`);
+    const button = (words, kind, path = kind) => {
+      const onclick = () => saveFile(`rounds/${round}/proofs/${auction}/${path}`, `${kind}-round-${round}-auction-${auction}.json`);
       return make("button.link", { onclick }, words);
     };
-    const award = (it) => button(stages.length > 1 ? `Result of ${stages[it]}` : "Result", "award", `?stage=${it}`);
+    const award = (it) => button(stages.length > 1 ? `Result of ${stages[it]}` : "Result", "result", `award?stage=${it}`);
     return [
       (privateStages.length > 0 ? privateStages : [stage]).map(award),
       bids.some((bid) => bid.status === "saved") && button("Receipts", "bids"),

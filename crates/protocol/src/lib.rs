@@ -66,6 +66,7 @@ pub mod room;
 pub mod roster;
 pub mod rules;
 pub mod salt;
+mod scattered;
 pub mod schedules;
 pub mod seal;
 pub mod series;

@@ -9,11 +9,15 @@
 //! recipient can rebuild from its output keys. The roots for all seeds make the recipient's *leaf*.
 //! The leaves are cut into *pages*, so that no message or reading grows with their number. Each page
 //! is a tree, and the voucher has the root over the pages.
+//!
+//! In a round that opened under protocol 15, a page's tree has one width however few its leaves are, so that a
+//! proof does not count the recipients. A salt ends such a page, and picks the leaves' places.
 
 use crate::{
     motion::Program,
     results::{AuctionResult, Head, ShardResult},
     salt::ShardSalt,
+    scattered::ScatteredTree,
 };
 use bulkhead_mpc_core::{Holders, OutputPads, PadPart};
 use bulkhead_primitives::{
@@ -28,6 +32,9 @@ pub const PAGE_RECIPIENTS: usize = 1 << 13;
 /// An encoded [`VoucherPage`] is never longer: its leaves, each with its length, and room for its
 /// certificate and path.
 pub const PAGE_BYTES_MAX: usize = PAGE_RECIPIENTS * (1 + size_of::<Digest>()) + (4 << 10);
+
+/// No plain tree over a page is so wide, so the two cannot pass for each other.
+const SCATTERED_LEVELS: u32 = PAGE_RECIPIENTS.ilog2() + 1;
 
 /// "These results are of this program, and these are the pads of their private outputs."
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +64,7 @@ pub fn program_digest(program: &Program) -> Digest {
 pub struct VoucherPage {
     pub certificate: Certificate<Voucher>,
     pub number: u32,
+    /// And after them its salt, if it has one.
     pub leaves: Vec<Digest>,
     /// From the page up to the voucher.
     pub path: merkle::Proof,
@@ -70,26 +78,46 @@ impl VoucherPage {
 
     #[must_use]
     pub fn verify(&self, roster: &Roster) -> bool {
-        if self.leaves.len() > PAGE_RECIPIENTS || !self.certificate.verify(roster) {
+        if self.leaves.len() > PAGE_RECIPIENTS + 1 || !self.certificate.verify(roster) {
             return false;
         }
-        let root = merkle::Tree::new(self.leaves.clone()).root();
-        self.path.root([(self.number, root)]) == Some(self.certificate.statement.pads)
+        if self.plain_tree().is_some() {
+            return true;
+        }
+        !self.leaves.is_empty() && self.has_root(scatter(&self.leaves).root())
     }
 
-    /// Of the leaf at this index in the page.
+    /// Of the leaf at this index in the page, which must have been verified.
     pub fn place(&self, index: u32) -> Place {
-        Place {
-            leaf: (index, merkle::Tree::new(self.leaves.clone()).prove([index])),
-            page: (self.number, self.path.clone()),
-        }
+        let leaf = match self.plain_tree() {
+            Some(tree) => (index, tree.prove([index])),
+            None => scatter(&self.leaves).prove(index as usize),
+        };
+        let page = (self.number, self.path.clone());
+        Place { leaf, page }
     }
+
+    /// `None` unless the voucher is for a page without a salt.
+    fn plain_tree(&self) -> Option<merkle::Tree> {
+        let tree = merkle::Tree::new(self.leaves.clone());
+        self.has_root(tree.root()).then_some(tree)
+    }
+
+    fn has_root(&self, root: Digest) -> bool {
+        self.path.root([(self.number, root)]) == Some(self.certificate.statement.pads)
+    }
+}
+
+/// The last of the leaves is the salt.
+fn scatter(leaves: &[Digest]) -> ScatteredTree {
+    let secret = Digest::of("secret of a voucher's page", leaves);
+    ScatteredTree::new(secret, SCATTERED_LEVELS, leaves)
 }
 
 /// Where a recipient's leaf is in a voucher.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
-    /// Its index in its page, and its path there.
+    /// Its place in its page's tree, and its path there.
     pub leaf: (u32, merkle::Proof),
     /// The page's number, and its path.
     pub page: (u32, merkle::Proof),
@@ -104,20 +132,35 @@ impl Place {
     }
 }
 
-/// A voucher's leaves, as its maker finishes them page by page.
+/// A voucher's leaves, as its maker finishes them page by page. The default is for a round of protocol 14.
 #[derive(Default)]
 pub struct Leaves {
+    salt: Option<ShardSalt>,
     pages: Vec<Vec<Digest>>,
     roots: Vec<Digest>,
 }
 
 impl Leaves {
+    pub fn salted(salt: ShardSalt) -> Self {
+        Self {
+            salt: Some(salt),
+            ..Self::default()
+        }
+    }
+
     pub fn pages(&self) -> u32 {
         self.pages.len() as u32
     }
 
-    pub fn add_page(&mut self, leaves: Vec<Digest>) {
-        self.roots.push(merkle::Tree::new(leaves.clone()).root());
+    pub fn add_page(&mut self, mut leaves: Vec<Digest>) {
+        let root = match self.salt {
+            Some(salt) => {
+                leaves.push(salt.cover(Digest::of("page of a voucher", &self.pages())));
+                scatter(&leaves).root()
+            }
+            None => merkle::Tree::new(leaves.clone()).root(),
+        };
+        self.roots.push(root);
         self.pages.push(leaves);
     }
 
@@ -414,9 +457,13 @@ mod tests {
 
     #[test]
     fn a_page_verifies_only_whole_and_in_its_own_place() {
+        assert_pages_verify_only_whole(Leaves::default());
+        assert_pages_verify_only_whole(Leaves::salted(sample()));
+    }
+
+    fn assert_pages_verify_only_whole(mut leaves: Leaves) {
         let ledger = fixtures::ledger(1);
         let leaf = |index: usize| Digest::of("leaf", &index);
-        let mut leaves = Leaves::default();
         leaves.add_page((0..PAGE_RECIPIENTS).map(leaf).collect());
         leaves.add_page(vec![leaf(1), leaf(2), leaf(3)]);
         let statement = Voucher {
@@ -431,7 +478,9 @@ mod tests {
         assert!(codec::encoded_bytes(&pages[0]) + 32 * size_of::<Digest>() < PAGE_BYTES_MAX);
         assert_eq!(pages[1].place(2).root(leaf(3)), Some(statement.pads));
 
-        let forgeries: [fn(&mut VoucherPage); 4] = [
+        let forgeries: [fn(&mut VoucherPage); 6] = [
+            |page| page.leaves.clear(),
+            |page| page.leaves.swap(0, 1),
             |page| page.number = 0,
             |page| page.leaves.truncate(2),
             |page| page.path.leaves = 3,

@@ -13,6 +13,7 @@ use bulkhead_mpc_core::{Holders, Seeds, output_keys::HeldOutputKeys};
 use bulkhead_primitives::{Certificate, Digest, Instant, OperatorId, Party, Signed, Window};
 use bulkhead_protocol::{
     ledger::Entry,
+    release::SECOND_PROTOCOL,
     results::ShardResult,
     timing,
     view::FeedState,
@@ -289,6 +290,12 @@ impl Draft {
         let seeds = records.view.find(|view| view.seeds_of(window)).await;
         let announcement = records.archive.announcement(window).await;
         let cleared = announcement.publication.cleared.clone();
+        // All must make the same voucher, whenever they make it. So it goes by the round.
+        let leaves = if records.view().ledger.opened_under(SECOND_PROTOCOL, window) {
+            Leaves::salted(announcement.result_index.results.salt)
+        } else {
+            Leaves::default()
+        };
         let keys_of = records.server.output_keys(window, &seeds);
         let commit = move || own_columns(&announcement, &seeds, keys_of);
         let own = records.host.compute(commit).await;
@@ -298,7 +305,7 @@ impl Draft {
             program,
             columns: own.page(0),
             own,
-            leaves: Leaves::default(),
+            leaves,
             votes: BTreeMap::new(),
         }
     }

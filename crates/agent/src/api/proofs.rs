@@ -32,10 +32,11 @@ pub struct Stage {
     stage: Option<u8>,
 }
 
-/// A proof of an award
+/// A proof of a result
 ///
 /// A file for `bulkhead verify`. It shows the rule, the auction, its public outputs, and this party's private outputs
-/// of that auction. It discloses no other secret.
+/// of that auction. It discloses no other secret. Its `kind` is `award` only if the output `winner` names this party, or
+/// the winner of its own auction. Otherwise it is `result`.
 #[utoipa::path(get, path = "/v1/rounds/{round}/proofs/{auction}/award", params(AuctionPath, Stage), responses(
     (status = OK, description = "The file, to be saved byte for byte", body = Object),
     (status = NOT_FOUND, description = "There is no such result yet", body = Problem),
@@ -51,7 +52,7 @@ pub async fn prove_award(
         let error = "that stage of that round has not closed";
         return Err(Problem::new(Kind::NotFound, error));
     }
-    let name = format!("award-round-{round}-auction-{auction}.json");
+    let name = format!("result-round-{round}-auction-{auction}.json");
     download(&bidder, &name, bidder.client.prove_award(window, auction)).await
 }
 
@@ -83,7 +84,7 @@ pub struct LoadPath {
 /// A proof that a load was saved
 ///
 /// A file for `bulkhead verify`, with five receipts for what this party has posted or cancelled under the reference in
-/// that round. Its terms stay encrypted.
+/// that round. It shows neither the terms nor any other load.
 #[utoipa::path(get, path = "/v1/rounds/{round}/load-proofs/{reference}", params(LoadPath), responses(
     (status = OK, description = "The file, to be saved byte for byte", body = Object),
     (status = NOT_FOUND, description = "This folder has nothing saved under that reference in that round", body = Problem),

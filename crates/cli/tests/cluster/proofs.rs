@@ -95,6 +95,8 @@ fn parties_prove_their_results_and_named_auditors_audit_the_live_cluster() {
         assert_eq!(agent.ask(&format!("GET /v1/rounds/{missing}"), "").0, 404);
     }
 
+    let posted = agent.until("/v1/rounds/0/load-proofs/0", |_| true);
+
     // The rest is offline.
     drop((serving, following, operators));
     assert_eq!(bulkhead("audit --json {}", &[&record]).succeeds(), found);
@@ -116,6 +118,10 @@ fn parties_prove_their_results_and_named_auditors_audit_the_live_cluster() {
             .succeeds()
             .contains(r#"{"balance":700}"#)
     );
+    // This rule names no winner.
+    assert!(said.contains("kind       result\ncaution "), "{said}");
+    let said = verify(&posted.to_string()).succeeds();
+    assert!(said.contains("reference  0\nposted "), "{said}");
     assert!(verify(&bids).succeeds().contains("receipts_of"));
     // A worker vouches for a round only once the log has the voucher of the round before.
     verify(&downloaded.to_string())

@@ -5,12 +5,17 @@
 //! itself under `encoded`, and in `proves` what follows from it, for people. [`verify_file`] works
 //! that out again, and refuses a file that says anything else.
 
+mod awards;
 mod export;
 mod loads;
 mod unique_keys;
 
+pub use loads::ShownSheet;
+
 use bulkhead_engine::{Engine, Participant};
-use bulkhead_primitives::{AuctionId, Certificate, Outcome, PublicKey, Roster, Window, codec};
+use bulkhead_primitives::{
+    AuctionId, Certificate, Outcome, PublicKey, Roster, Shard, Window, codec,
+};
 use bulkhead_protocol::{
     bidder::{REPLY_LIST_BYTES_MAX, Welcome},
     load::Reference,
@@ -18,7 +23,7 @@ use bulkhead_protocol::{
     result_view::ResultView,
     results::{Head, ProvedResults},
     roster::RosterHistory,
-    sheet::Sheet,
+    sheet::{Sheet, SheetId},
     voucher::{Disclosure, Voucher, program_digest},
 };
 use serde::{Deserialize, Serialize};
@@ -27,6 +32,8 @@ use unique_keys::UniqueKeys;
 
 /// Names the file's layout. The crate `migrate` converts the files of earlier layouts.
 pub const FILE_FORMAT: &str = "bulkhead proof 2";
+/// That of a file with a caution. Under [`FILE_FORMAT`], a release that gives none would take it for an edited one.
+const CAUTIONED_FILE_FORMAT: &str = "bulkhead proof 3";
 
 /// A party picks the sheets that it shows, and may have got only five receipts for each.
 const LIMITS_OF_BIDS: &str = "It does not show the values, or that no later version replaced \
@@ -49,7 +56,7 @@ pub struct Proof {
 /// What a [`Proof`] is of.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Claim {
-    /// One auction's result in one stage, with the party's private outputs.
+    /// One auction's result in one stage, with the party's private outputs. It need not be an award.
     Award {
         /// The result, in which private outputs are ciphertexts.
         result: Box<VouchedResult>,
@@ -65,12 +72,19 @@ pub enum Claim {
         /// Shows what was auctioned. Nothing that is signed says so before there is a result.
         result: Option<Box<VouchedResult>>,
     },
-    /// A load was posted or cancelled in one round, and that was saved. Its terms stay encrypted.
+    /// As [`Self::LoadRows`], in the files of releases that showed only whole sheets.
     Load {
         /// The party's name for it.
         reference: Reference,
         /// Each sheet that has a row under that reference, with its receipts.
         sheets: Vec<(Sheet, Vec<Receipt>)>,
+    },
+    /// A load was posted or cancelled in one round, and that was saved. Its terms are not shown.
+    LoadRows {
+        /// The party's name for it.
+        reference: Reference,
+        /// Each sheet that has a row under that reference, with its receipts.
+        sheets: Vec<(ShownSheet, Vec<Receipt>)>,
     },
 }
 
@@ -147,10 +161,22 @@ pub fn verify_file(text: &str, operators: &[PublicKey]) -> Result<Json, Unproven
     let proves = proof.verify(operators);
     let proves = proves.map_err(|cause| name_release(text, cause))?;
     // Of two equal keys we have read the last, and a person would read the first.
-    if proves != stated || serde_json::from_str::<UniqueKeys>(text).is_err() {
+    if serde_json::from_str::<UniqueKeys>(text).is_err() {
+        return Err(Unproven::Misstated);
+    }
+    if stated != proves && stated != without_caution(proves.clone()) {
         return Err(Unproven::Misstated);
     }
     Ok(proves)
+}
+
+/// What the files of earlier releases state. They have no caution, and call every result an award.
+fn without_caution(mut proves: Json) -> Json {
+    if proves["kind"] == "result" {
+        proves["kind"] = "award".into();
+    }
+    proves.as_object_mut().map(|it| it.remove("caution"));
+    proves
 }
 
 /// Adds the file's release to a failure that another release might not have.
@@ -173,7 +199,7 @@ impl Proof {
     /// The proof in a file, and what the file says that it proves. Neither is checked.
     pub fn from_file(text: &str) -> Result<(Self, Json), Unproven> {
         let file: File = serde_json::from_str(text).map_err(|_| Unproven::Malformed)?;
-        if file.format != FILE_FORMAT {
+        if ![FILE_FORMAT, CAUTIONED_FILE_FORMAT].contains(&file.format.as_str()) {
             return Err(Unproven::Malformed);
         }
         let bytes = hex::decode(file.encoded).map_err(|_| Unproven::Malformed)?;
@@ -183,10 +209,15 @@ impl Proof {
 
     /// The text of its file. It may compile the rule, which is heavy work.
     pub fn to_file(&self) -> Result<String, Unproven> {
+        let proves = self.verify(&self.subject.genesis.keys)?;
+        let format = match proves.get("caution") {
+            Some(_) => CAUTIONED_FILE_FORMAT,
+            None => FILE_FORMAT,
+        };
         let file = File {
-            format: FILE_FORMAT.into(),
+            format: format.into(),
             release: bulkhead_deployment::release(),
-            proves: self.verify(&self.subject.genesis.keys)?,
+            proves,
             encoded: hex::encode(codec::encode(self)),
         };
         let text = serde_json::to_string_pretty(&file).map_err(|_| Unproven::Malformed)?;
@@ -212,7 +243,12 @@ impl Proof {
                 sheets,
                 result,
             } => self.verify_bids(&roster, *auction, sheets, result.as_deref()),
-            Claim::Load { reference, sheets } => self.verify_load(&roster, reference, sheets),
+            Claim::Load { reference, sheets } => {
+                let whole = |(sheet, receipts)| (ShownSheet::Whole(sheet), receipts);
+                let sheets = Vec::from_iter(sheets.iter().cloned().map(whole));
+                self.verify_load(&roster, reference, &sheets)
+            }
+            Claim::LoadRows { reference, sheets } => self.verify_load(&roster, reference, sheets),
         }
     }
 
@@ -255,6 +291,18 @@ impl Proof {
             let outputs = engine.finish(&participant, &bytes).map_err(unreadable)?;
             proves["private"] = outputs.into();
         }
+        let shown = awards::Shown {
+            interface,
+            form: &self.subject.program.form,
+            party: self.subject.party,
+            stage: window.stage,
+            parameters: &view.parameters,
+            proves: &proves,
+        };
+        if let Some(reason) = shown.why_no_award() {
+            proves["kind"] = "result".into();
+            proves["caution"] = reason.into();
+        }
         Ok(proves)
     }
 
@@ -275,7 +323,8 @@ impl Proof {
         // The proof's maker chose its code, so that is not loaded until receipts vouch for its hash.
         let mut signers_of_each = Vec::new();
         for (sheet, receipts) in sheets {
-            signers_of_each.push(saved_by(roster, sheet, receipts).ok_or(Unproven::Receipts)?);
+            let signers = saved_by(roster, sheet.id_in(roster), sheet.header.shard, receipts);
+            signers_of_each.push(signers.ok_or(Unproven::Receipts)?);
             // A sheet of format 11 has the rule's old hash. The round's voucher has the present one.
             let is_vouched_for = sheet.header.carried.is_some() && view.is_some();
             if sheet.header.program != self.subject.program.hash && !is_vouched_for {
@@ -389,11 +438,15 @@ impl VouchedResult {
 }
 
 /// The operators whose receipts for the sheet stand together, if they are a quorum: rule R5.
-fn saved_by(roster: &Roster, sheet: &Sheet, receipts: &[Receipt]) -> Option<Vec<String>> {
-    let id = sheet.id_in(roster);
+fn saved_by(
+    roster: &Roster,
+    id: SheetId,
+    shard: Shard,
+    receipts: &[Receipt],
+) -> Option<Vec<String>> {
     let mut tally = ReceiptTally::default();
     for receipt in receipts {
-        let is_for_sheet = receipt.promise.statement.shard == sheet.header.shard
+        let is_for_sheet = receipt.promise.statement.shard == shard
             && receipt.sheets.iter().any(|(_, named)| *named == id);
         if is_for_sheet && receipt.verify(roster) {
             tally.add(&receipt.promise, roster);

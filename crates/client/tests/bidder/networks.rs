@@ -40,7 +40,7 @@ fn core() -> NetworkName {
     NetworkName::new("core").unwrap()
 }
 
-fn setup() -> Setup {
+pub fn setup() -> Setup {
     Setup {
         source: PRIVATE,
         auctions: Vec::new(),
@@ -48,7 +48,7 @@ fn setup() -> Setup {
     }
 }
 
-/// Lists round 1. Its even auctions are for the invitee alone.
+/// Lists round 1. Its even references are for the invitee alone, and get the first half of the numbers.
 async fn list(exchange: &Exchange, loads: u64) -> Client {
     let bidders = vec![Bidder {
         party: INVITEE,
@@ -105,11 +105,11 @@ fn each_party_is_shown_the_open_loads_and_its_invitations_whoever_has_asked_befo
                 (all.clone(), all.clone())
             );
             assert_eq!(
-                [0, 1].map(|it| invitee.reach_of(1, it)),
+                [0, loads as u32 - 1].map(|it| invitee.reach_of(1, it)),
                 [Reach::Invited, Reach::Open]
             );
             let rival = exchange.client(CARRIER).await;
-            let open = Vec::from_iter(all.iter().copied().filter(|it| it % 2 == 1));
+            let open = all[all.len() / 2..].to_vec();
             assert_eq!(shown(&rival).await, open);
             assert!(rival.listed_among(1, &all).await.into_keys().eq(open));
         });
@@ -155,7 +155,7 @@ fn no_question_shows_a_rival_a_private_load_and_no_filter_confirms_a_guess() {
         };
         let pages = Vec::from_iter(answers.iter().map(read));
         assert!(pages.iter().map(Vec::len).eq([4, 2, 0, 0, 0, 4, 0]));
-        for listed in pages.into_iter().flatten().filter(|it| it.auction % 2 == 0) {
+        for listed in pages.into_iter().flatten().filter(|it| it.auction < 2) {
             let hidden = Listed {
                 parameters: Vec::new(),
                 load: None,

@@ -100,6 +100,7 @@ impl Player {
                     bids: Vec::new(),
                     clear: Bytes::new(),
                     loads: Vec::new(),
+                    has_row_tree: false,
                     carried_rows: None,
                     carried: None,
                     series: None,

@@ -287,7 +287,7 @@ impl Ledger {
                     self.set_auditor(key, *is_named);
                 }
                 if let Change::RaiseProtocol { version } = motion.change {
-                    self.state.releases.raise_protocol(version);
+                    self.raise_protocol(version);
                 }
                 self.follow_releases();
             }
@@ -327,14 +327,16 @@ impl Ledger {
             Entry::LoadsVote(vote) => {
                 let deployment =
                     &mut state.deployments[vote.statement.shard.window.deployment as usize];
-                deployment.add_loads_vote(vote, self.roster.committee().one_honest());
+                let votes_needed = self.roster.committee().one_honest();
+                deployment.add_loads_vote(vote, votes_needed, state.releases.protocol());
             }
             Entry::Voucher(voucher) => {
                 let shard = voucher.statement.cleared.shard;
                 state.deployments[shard.window.deployment as usize].add_voucher_of(shard);
             }
             Entry::LoadsPage(page) => {
-                state.deployments[page.shard.window.deployment as usize].add_loads_page(page);
+                let deployment = &mut state.deployments[page.shard.window.deployment as usize];
+                deployment.add_loads_page(page, state.releases.protocol());
             }
             Entry::Evidence(evidence) => {
                 state.blamed.insert(evidence.accused());

@@ -11,8 +11,9 @@ mod room;
 mod tests;
 
 use super::{Deployment, Rejection, WindowState, require};
-use crate::load::{
-    CarriedTerms, Chain, LiveLoad, LoadId, LoadsPage, LoadsVote, RoundLoads, RoundReport,
+use crate::{
+    load::{CarriedTerms, Chain, LiveLoad, LoadId, LoadsPage, LoadsVote, RoundLoads, RoundReport},
+    release::ProtocolVersion,
 };
 use bulkhead_primitives::{AuctionId, Digest, OperatorId, Party, Shard, Signed, Window};
 use bytes::Bytes;
@@ -226,7 +227,12 @@ impl Deployment {
         }
     }
 
-    pub(super) fn add_loads_vote(&mut self, vote: &Signed<LoadsVote>, votes_needed: usize) {
+    pub(super) fn add_loads_vote(
+        &mut self,
+        vote: &Signed<LoadsVote>,
+        votes_needed: usize,
+        protocol: ProtocolVersion,
+    ) {
         let collection = Arc::make_mut(&mut self.loads.reports)
             .entry(vote.statement.shard.index)
             .or_insert(Collection::Voting(BTreeMap::new()));
@@ -242,7 +248,7 @@ impl Deployment {
                 digests: vote.statement.pages.clone(),
                 pages: BTreeMap::new(),
             };
-            self.list_loads_if_reported();
+            self.list_loads_if_reported(protocol);
         }
     }
 
@@ -260,15 +266,15 @@ impl Deployment {
         Ok(())
     }
 
-    pub(super) fn add_loads_page(&mut self, page: &LoadsPage) {
+    pub(super) fn add_loads_page(&mut self, page: &LoadsPage, protocol: ProtocolVersion) {
         let collection = Arc::make_mut(&mut self.loads.reports).get_mut(&page.shard.index);
         if let Some(Collection::Confirmed { pages, .. }) = collection {
             pages.insert(page.number, page.bytes.clone());
         }
-        self.list_loads_if_reported();
+        self.list_loads_if_reported(protocol);
     }
 
-    fn list_loads_if_reported(&mut self) {
+    fn list_loads_if_reported(&mut self, protocol: ProtocolVersion) {
         let collections = self.loads.reports.values();
         let complete = collections.filter(|collection| collection.is_complete());
         if complete.count() < usize::from(self.sharding(self.loads.last_listed_round).count()) {
@@ -282,6 +288,6 @@ impl Deployment {
                 }
             }
         }
-        self.list_loads(report);
+        self.list_loads(report, protocol);
     }
 }

@@ -6,10 +6,10 @@ mod tests;
 use super::{Ledger, Rejection, is_next, require, require_now};
 use crate::{
     circuits::Circuits,
-    release::{FIRST_PROTOCOL, NewRelease, ProtocolVersion, Release},
+    release::{FIRST_PROTOCOL, NewRelease, PROTOCOLS, ProtocolVersion, Release},
     snapshot::Image,
 };
-use bulkhead_primitives::{DeploymentId, OperatorId, Signed, codec};
+use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Signed, Window, codec};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -30,6 +30,10 @@ impl Default for Releases {
 }
 
 impl Releases {
+    pub fn protocol(&self) -> ProtocolVersion {
+        self.protocol
+    }
+
     pub fn log(&mut self, new: &Signed<NewRelease>) {
         Arc::make_mut(&mut self.logged).insert(new.signer, new.statement.clone());
     }
@@ -37,10 +41,6 @@ impl Releases {
     /// A leaver's word must raise no version that the newcomer may lack.
     pub fn forget(&mut self, leaver: OperatorId) {
         Arc::make_mut(&mut self.logged).remove(&leaver);
-    }
-
-    pub fn raise_protocol(&mut self, version: ProtocolVersion) {
-        self.protocol = version;
     }
 }
 
@@ -54,6 +54,32 @@ impl Image {
 impl Ledger {
     pub fn protocol(&self) -> ProtocolVersion {
         self.state.releases.protocol
+    }
+
+    /// Whether the window's round opened under this protocol or a later one. Once it is open, that never changes.
+    pub fn opened_under(&self, version: ProtocolVersion, window: Window) -> bool {
+        let was_open_before = (0..u64::BITS).any(|level| {
+            let fact = fact_of_rounds(version, window.deployment, level, window.round >> level);
+            self.state.enacted.contains(&fact)
+        });
+        self.protocol() >= version && !was_open_before
+    }
+
+    pub(super) fn raise_protocol(&mut self, newest: ProtocolVersion) {
+        let state = &mut self.state;
+        // Later ones are of releases that we cannot follow.
+        for version in state.releases.protocol + 1..=newest.min(PROTOCOLS.newest) {
+            for deployment in &state.deployments {
+                // The rounds before this one are a block for each of its bits.
+                let end = deployment.first_future_round();
+                for level in (0..u64::BITS).filter(|level| end >> level & 1 == 1) {
+                    let block = (end >> level) - 1;
+                    let fact = fact_of_rounds(version, deployment.id, level, block);
+                    state.enacted.note(fact);
+                }
+            }
+        }
+        state.releases.protocol = newest;
     }
 
     /// What the operator last said that it runs.
@@ -134,7 +160,7 @@ impl Ledger {
         };
         let version = oldest.protocols.newest;
         if version > self.protocol() && self.count_releases(|it| it.protocols.has(version)) >= all {
-            self.state.releases.raise_protocol(version);
+            self.raise_protocol(version);
         }
         let Some(previous) = oldest.previous_circuits else {
             return;
@@ -146,4 +172,18 @@ impl Ledger {
             }
         }
     }
+}
+
+/// "The rounds of this block of `2^level` had opened before the raise to this version." An image has no field for a
+/// round, and can gain none within a format.
+fn fact_of_rounds(
+    version: ProtocolVersion,
+    deployment: DeploymentId,
+    level: u32,
+    block: u64,
+) -> Digest {
+    Digest::of(
+        "rounds before a raise",
+        &(version, deployment, level, block),
+    )
 }

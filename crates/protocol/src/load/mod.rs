@@ -9,6 +9,7 @@
 
 mod carried;
 mod news;
+mod numbering;
 mod packing;
 mod reading;
 mod report;
@@ -17,6 +18,7 @@ mod row;
 
 pub use carried::{CarriedPosting, CarriedRows, CarriedTerms, PostingId, SheetRow, Terms};
 pub use news::{Chain, End, Ending, News, Obstacle, RowRefusal, Win};
+pub use numbering::Turn;
 pub use reading::{LoadsPart, NewsPart, NewsQuestion};
 pub use report::{
     LoadsPage, LoadsVote, PadName, ReportedPost, ReportedRow, RoundReport, RowTerms, RunEnd,

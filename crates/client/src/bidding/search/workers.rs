@@ -68,6 +68,7 @@ impl Workers {
             party: PARTY,
             deployment: WINDOW.deployment,
             first_shards: 1,
+            protocol: self.ledger.protocol(),
             roster: self.ledger.roster().clone().into(),
         }
     }

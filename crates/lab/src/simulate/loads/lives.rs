@@ -10,7 +10,7 @@ use bulkhead_primitives::{AuctionId, Party};
 use bulkhead_protocol::{
     load::{
         End, Ending, LiveLoad, Load, LoadId, LoadRow, News, Obstacle, Offer, Reference, RowRefusal,
-        Run, Win,
+        Run, Turn, Win,
     },
     network::NetworkName,
     rules::RulePlan,
@@ -66,6 +66,11 @@ impl Asked<'_> {
     }
 }
 
+fn last_posting<'a, 'b>(rows: &'a [Asked<'b>]) -> Option<(&'a Asked<'b>, &'b Offer)> {
+    let mut latest_first = rows.iter().rev();
+    latest_first.find_map(|it| Some((it, it.row.offer.as_deref()?)))
+}
+
 impl<'a> Lives<'a> {
     /// `bids` are those of the `sheets`, and `overdrawn` says whose do not stand in which round.
     pub fn of(
@@ -93,7 +98,13 @@ impl<'a> Lives<'a> {
             let sent = sheets
                 .iter()
                 .filter(|it| it.sheet.header.shard.window.round + 1 == round);
-            for ((party, _), rows) in lives.rows_that_count(sent.copied()) {
+            let mut all = Vec::from_iter(lives.rows_that_count(sent.copied()));
+            // Each load gets the next id. Where a cancellation comes in this order makes no difference.
+            all.sort_by_cached_key(|((party, reference), rows)| {
+                let (asked, offer) = last_posting(rows)?;
+                Some(Turn::of(*party, reference, asked.row.version, offer))
+            });
+            for ((party, _), rows) in all {
                 lives.apply(round, party, &rows)?;
             }
             lives.list(round, rules);
@@ -201,10 +212,7 @@ impl<'a> Lives<'a> {
             |it: &LiveLoad| it.load.poster == party && it.load.reference == last.row.reference;
         let mut old = self.now().into_iter().find(has_reference);
         let cancels = last.row.offer.is_none();
-        let posted = rows
-            .iter()
-            .rev()
-            .find_map(|it| Some((it, it.row.offer.as_deref()?)));
+        let posted = last_posting(rows);
         let is_stale = posted
             .is_some_and(|(_, offer)| self.is_stale(round, party, &last.row.reference, offer));
         if cancels && let Some(old) = old.take() {

@@ -14,8 +14,9 @@ use crate::{
     load::{
         End, Ending, LiveLoad, Load, LoadId, LoadRun, Obstacle, Reference, ReportedPost,
         ReportedRow, RoundLoads, RoundReport, RowRefusal, RowTerms, Run, RunEnd, SealedTerms,
-        TermsRow, Win,
+        TermsRow, Turn, Win,
     },
+    release::{ProtocolVersion, SECOND_PROTOCOL},
 };
 use bulkhead_primitives::{
     AuctionId, Party, Time, Window,
@@ -108,7 +109,7 @@ impl Holdings<'_> {
 
 impl Deployment {
     /// Lists the round after the one that all shards have reported on.
-    pub(super) fn list_loads(&mut self, report: RoundReport) {
+    pub(super) fn list_loads(&mut self, report: RoundReport, protocol: ProtocolVersion) {
         let RoundReport { run_ends, mut rows } = report;
         let mut listing = self.begin_listing(self.loads.last_listed_round + 1);
         let live_count: usize = listing.live.values().map(Vec::len).sum();
@@ -119,13 +120,14 @@ impl Deployment {
         rows.sort_by(|one, other| {
             (one.party, &one.reference).cmp(&(other.party, &other.reference))
         });
+        let mut ids = self.take_ids(&rows, protocol).into_iter();
         let sent_in = listing.round - 1;
         let mut pool_left = self.pool_loads_left(&listing);
         let mut shares = BTreeMap::new();
         for own in rows.chunk_by(|one, other| one.party == other.party) {
             let party = own[0].party;
             shares.insert(party, self.share_of_runs(party, sent_in, own));
-            self.apply_rows(&mut listing, party, own, &mut pool_left);
+            self.apply_rows(&mut listing, party, own, &mut ids, &mut pool_left);
         }
 
         let round = listing.round;
@@ -226,11 +228,12 @@ impl Deployment {
         listing: &mut Listing,
         party: Party,
         rows: &[ReportedRow],
+        ids: &mut impl Iterator<Item = LoadId>,
         pool_left: &mut u64,
     ) {
         let round = listing.round;
-        let posts = rows.iter().filter_map(|row| row.post.as_ref());
-        let least_seen = posts.map(|post| post.offer.seen).min().unwrap_or(round);
+        let seen = posts_among(rows).map(|(_, post)| post.offer.seen);
+        let least_seen = seen.min().unwrap_or(round);
         let known_ends = self.known_ends(listing, party, least_seen);
         let mut own = BTreeMap::new();
         for live in listing.live.remove(&party).unwrap_or_default() {
@@ -252,9 +255,8 @@ impl Deployment {
                 listing.end(live, Ending::Cancelled);
             }
         }
-        for row in rows {
-            let Some(post) = &row.post else { continue };
-            let new = self.new_load(row, post, round - 1);
+        for ((row, post), id) in posts_among(rows).zip(ids) {
+            let new = self.new_load(id, row, post, round - 1);
             let old = own.get(&row.reference);
             let has_room_of_old = old.is_some_and(|old| takes_room(old, round));
             if post.is_equivocated {
@@ -281,10 +283,35 @@ impl Deployment {
         listing.live.insert(party, own);
     }
 
-    fn new_load(&mut self, row: &ReportedRow, post: &ReportedPost, sent_in: u64) -> LiveLoad {
-        self.loads.last_id += 1;
+    /// One for each row that posts, in the order of the rows.
+    fn take_ids(&mut self, rows: &[ReportedRow], protocol: ProtocolVersion) -> Vec<LoadId> {
+        let mut turns = Vec::new();
+        for (index, (row, post)) in posts_among(rows).enumerate() {
+            let turn = if protocol >= SECOND_PROTOCOL {
+                Turn::of(row.party, &row.reference, post.version, &post.offer)
+            } else {
+                Turn::Open(row.party, &row.reference)
+            };
+            turns.push((turn, index));
+        }
+        turns.sort_unstable();
+        let mut ids = vec![0; turns.len()];
+        for (_, index) in turns {
+            self.loads.last_id += 1;
+            ids[index] = self.loads.last_id;
+        }
+        ids
+    }
+
+    fn new_load(
+        &self,
+        id: LoadId,
+        row: &ReportedRow,
+        post: &ReportedPost,
+        sent_in: u64,
+    ) -> LiveLoad {
         let load = Load {
-            id: self.loads.last_id,
+            id,
             poster: row.party,
             reference: row.reference.clone(),
             parameters: post.offer.parameters.clone(),
@@ -463,6 +490,11 @@ impl Deployment {
         self.loads.rounds.insert(round, Arc::new(made));
         self.loads.last_listed_round = round;
     }
+}
+
+fn posts_among(rows: &[ReportedRow]) -> impl Iterator<Item = (&ReportedRow, &ReportedPost)> {
+    rows.iter()
+        .filter_map(|row| Some((row, row.post.as_ref()?)))
 }
 
 /// Cuts each load's terms into their inputs, and groups those by their pads.

@@ -3,6 +3,7 @@ mod budgets;
 mod carried;
 mod lives;
 mod pages;
+mod privacy;
 
 use crate::{
     fixtures::*,

@@ -209,3 +209,33 @@ fn a_word_cannot_be_forged_or_played_again_and_has_a_plain_name() {
         assert!(matches!(ledger.apply(&entry), Err(Rejection::Invalid(_))));
     }
 }
+
+#[test]
+fn a_round_keeps_the_protocol_that_it_opened_under() {
+    for agreed in 0..9 {
+        let mut ledger = ledger(1);
+        for _ in 0..agreed {
+            let shard = deployment(&ledger).first_open().shard(0);
+            for signer in (0..5).map(OperatorId) {
+                let seal = Entry::Seal(held_seal(&ledger, shard, signer));
+                ledger.apply(&seal).unwrap();
+            }
+        }
+        let first_new = |ledger: &Ledger| {
+            let window = |round| Window {
+                round,
+                ..Window::first(0)
+            };
+            let are_new = (0..40).map(|it| ledger.opened_under(FIRST_PROTOCOL + 1, window(it)));
+            let are_new = Vec::from_iter(are_new);
+            assert!(are_new.is_sorted());
+            are_new.iter().position(|it| *it)
+        };
+        assert_eq!(first_new(&ledger), None);
+        log(&mut ledger, 0..7, new);
+        let restored = Ledger::from_image(ledger.genesis().clone(), &ledger.image().unwrap());
+        for ledger in [&ledger, &restored.unwrap()] {
+            assert_eq!(first_new(ledger), Some(agreed + 2));
+        }
+    }
+}

@@ -198,6 +198,8 @@ fn no_page_makes_the_ledger_panic() {
         let mut unpacked = RoundReport::default();
         unpacked.add_page(&damaged, form);
         assert!(unpacked.rows.len() <= report.rows.len());
-        deployment(&ledger).clone().list_loads(unpacked);
+        deployment(&ledger)
+            .clone()
+            .list_loads(unpacked, ledger.protocol());
     }
 }
