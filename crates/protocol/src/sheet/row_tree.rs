@@ -1,4 +1,4 @@
-//! Showing one load of a sheet, and nothing of its others: rule D9 of `docs/protocol/inputs.md`.
+//! Showing one load of a sheet, and nothing of its others: rule D11 of `docs/protocol/inputs.md`.
 //!
 //! Receipts name a sheet's id. If the sheet has a *row tree*, that id follows from the root of a
 //! [scattered tree](crate::scattered) with one salted leaf for each reference, and from hashes of all else. The
