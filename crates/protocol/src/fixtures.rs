@@ -9,6 +9,7 @@ use crate::{
     ledger::{Entry, Ledger},
     limits::{Capacity, Quota},
     motion::{ApprovedMotion, Bidder, Change, Program, Schedule},
+    release::{PROTOCOLS, Release},
     seal::{AvailabilityAck, BookPrefix, CertifiedSeal, Seal},
     sheet::{Bid, Header, Sheet, SheetId},
     sighting::{CheckedSighting, SightedSheet},
@@ -147,6 +148,20 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
     ledger
 }
 
+/// Has every operator log this release's protocols, which moves the ledger to the newest.
+pub fn raise_protocol(ledger: &mut Ledger) {
+    for operator in ledger.roster().committee().operators() {
+        let release = Release {
+            name: "fixture".into(),
+            protocols: PROTOCOLS,
+            circuits: Digest::ZERO,
+            previous_circuits: None,
+        };
+        let word = sign(ledger, operator, ledger.next_release(operator, release));
+        ledger.apply(&Entry::Release(word)).expect("a valid word");
+    }
+}
+
 pub fn sign<T: Statement>(ledger: &Ledger, signer: OperatorId, statement: T) -> Signed<T> {
     Signed::new(statement, ledger.roster(), signer, &operator_key(signer))
 }
@@ -272,6 +287,7 @@ pub fn header(shard: Shard, party: Party, version: u64) -> Header {
         bids,
         clear: Bytes::new(),
         loads: Vec::new(),
+        has_row_tree: false,
         carried_rows: None,
         carried: None,
         series: None,
