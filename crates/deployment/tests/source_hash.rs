@@ -170,7 +170,7 @@ fn so_does_another_version_of_a_library_if_the_hashed_code_can_reach_it() {
 /// Without them, results would wait in mid-upgrade. Each release puts its format and its first hash here.
 #[test]
 fn this_release_runs_the_circuits_of_the_last() {
-    let (last_format, last_circuits) = (12, "4e1650eaa38452c5");
+    let (last_format, last_circuits) = (13, "e42820c9b104b242");
     // A migration stops all nodes, and moves every round to the new circuits.
     let is_migrated = bulkhead_protocol::genesis::FORMAT > last_format;
     let title = bulkhead_deployment::release();
