@@ -12,7 +12,7 @@ mod carrier_number;
 mod encoding;
 
 pub use backup::{BACKUP_BYTES_MAX, Backup, NewBackup};
-pub use carrier_number::CarrierNumber;
+pub use carrier_number::{BadCarrierNumber, CarrierNumber};
 
 use crate::limits::Quota;
 use bulkhead_primitives::{DeploymentId, Digest, PublicKey, SecretKey, Signature};

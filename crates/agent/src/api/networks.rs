@@ -4,7 +4,8 @@ use super::{Answer, Change, Shared};
 use crate::{
     driver::{AgentContext, networks::Amendment},
     model::{
-        networks::{self, Found, Network, NetworkSummary, PartyList},
+        networks::{self, Found, Network, NetworkSummary},
+        party_list::PartyList,
         problem::Problem,
     },
 };
@@ -142,6 +143,8 @@ async fn add_to_network(
 }
 
 /// Remove parties from a network
+///
+/// A carrier number means each member that has it, also one that is revoked. `notes` names those that were not in it.
 #[utoipa::path(post, path = "/v1/networks/{name}/remove", params(NetworkPath), responses(ChangeAnswer),
     request_body(content((Vec<String> = "application/json"), (String = "text/csv"))))]
 async fn remove_from_network(

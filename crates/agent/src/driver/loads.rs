@@ -289,13 +289,13 @@ impl Bidder {
         if is_in_doubt && !is_in_touch {
             return Err(Problem::unreachable());
         }
-        let plan = plan?;
+        let mut plan = plan?;
         // They would refuse it only after the close.
         if plan.seen + OPEN_ROUNDS < self.calendar().open.round {
             return Err(Problem::unreachable());
         }
         if request.needs_members() && is_in_touch {
-            self.check_networks_of(&plan.posts).await?;
+            self.check_networks_of(&mut plan.posts).await?;
         }
         let checking = self.client.check_posts(&plan.posts, plan.seen);
         checking

@@ -3,7 +3,8 @@
 
 use super::{AgentContext, Bidder, TIMEOUT};
 use crate::model::{
-    networks::{DirectoryEntry, Found, Network, NetworkSummary, PartyList},
+    networks::{DirectoryEntry, Found, Network, NetworkSummary, stored_name},
+    party_list::{Holders, PartyList},
     problem::{Kind, Problem},
 };
 use bulkhead_client::{NetworkError, Post};
@@ -12,10 +13,7 @@ use bulkhead_protocol::{
     network::{NetworkName, Networks},
     registry::{DIRECTORY_PAGE, Lookup},
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 /// What a request does with its parties.
 #[derive(Clone, Copy)]
@@ -43,6 +41,8 @@ impl AgentContext {
 
     pub async fn delete_network(&self, name: &NetworkName) -> Result<(), Problem> {
         let bidder = self.keeper_of_networks().await?;
+        let networks = bidder.own_networks().await?;
+        let name = &stored_name(&networks, name);
         let unlisted = self.unlisted_rows(true).await?;
         let in_use = {
             let state = self.store.state();
@@ -58,7 +58,7 @@ impl AgentContext {
             );
             return Err(Problem::new(Kind::Conflict, reason));
         }
-        if !bidder.own_networks().await?.by_name.contains_key(name) {
+        if !networks.by_name.contains_key(name) {
             return Err(Problem::new(Kind::NotFound, no_such(name)));
         }
         bidder.change_network(name, |_| None).await.map(drop)
@@ -84,12 +84,14 @@ impl Bidder {
         let summaries = networks.map(|(name, invited)| NetworkSummary {
             name: name.to_string(),
             size: invited.parties().len(),
+            notes: Vec::new(),
         });
         Ok(summaries.collect())
     }
 
     pub async fn network(&self, name: &NetworkName) -> Result<Network, Problem> {
         let networks = self.own_networks().await?;
+        let name = &stored_name(&networks, name);
         let invited = networks.by_name.get(name);
         let invited = invited.ok_or_else(|| Problem::new(Kind::NotFound, no_such(name)))?;
         let parties = BTreeSet::from_iter(invited.parties().iter().copied());
@@ -107,14 +109,29 @@ impl Bidder {
         amendment: Amendment,
         list: PartyList,
     ) -> Result<NetworkSummary, Problem> {
-        let mut found = BTreeMap::new();
-        for numbers in list.carrier_numbers().chunks(DIRECTORY_PAGE) {
-            let page = self
-                .client
-                .directory(Lookup::CarrierNumbers(numbers.into()));
-            found.extend(self.in_time(page).await?.profiles);
+        let networks = self.own_networks().await?;
+        let name = &stored_name(&networks, name);
+        let numbers = list.carrier_numbers();
+        let mut directory = Holders::default();
+        for numbers in numbers.chunks(DIRECTORY_PAGE) {
+            let lookup = Lookup::CarrierNumbers(numbers.into());
+            let found = self.in_time(self.client.directory(lookup)).await?.profiles;
+            directory.extend(found.into_iter().filter(|(it, _)| self.may_invite(*it)));
         }
-        let given = list.resolve(&found, |it| self.may_invite(it), self.interface())?;
+        let may_invite = |party| self.may_invite(party);
+        let (given, notes) = if let Amendment::Remove = amendment {
+            let invited = networks.by_name.get(name);
+            let invited = invited.ok_or_else(|| Problem::new(Kind::NotFound, no_such(name)))?;
+            // The directory leaves out a member that is revoked, and may give its number to another.
+            let mut members = Holders::default();
+            if !numbers.is_empty() {
+                let parties = BTreeSet::from_iter(invited.parties().iter().copied());
+                members.extend(self.in_time(self.client.profiles(&parties)).await?);
+            }
+            list.to_remove(invited, &members, &directory, may_invite, self.interface())?
+        } else {
+            list.to_add(&directory, may_invite, self.interface())?
+        };
         let wanted = |old: Option<BTreeSet<Party>>| match amendment {
             Amendment::Set => Some(given.clone()),
             Amendment::Add => Some(&old.unwrap_or_default() | &given),
@@ -126,6 +143,7 @@ impl Bidder {
         Ok(NetworkSummary {
             name: name.to_string(),
             size: invited.parties().len(),
+            notes,
         })
     }
 
@@ -142,17 +160,16 @@ impl Bidder {
         outcome.map_err(|error| Problem::invalid(format!("nothing was done, because {error}")))
     }
 
-    /// A load that is offered to nobody would run, and never be awarded.
-    pub(super) async fn check_networks_of(&self, posts: &[Post]) -> Result<(), Problem> {
-        let named = posts
-            .iter()
-            .filter_map(|it| it.load.as_ref()?.network.as_ref());
-        let named = BTreeSet::from_iter(named);
+    /// A load that is offered to nobody would run, and never be awarded. Each gets its network's [`stored_name`].
+    pub(super) async fn check_networks_of(&self, posts: &mut [Post]) -> Result<(), Problem> {
+        let named = posts.iter_mut();
+        let named = Vec::from_iter(named.filter_map(|it| it.load.as_mut()?.network.as_mut()));
         if named.is_empty() || !self.interface().has_networks() {
             return Ok(());
         }
         let networks = self.own_networks().await?;
         for name in named {
+            *name = stored_name(&networks, name);
             let reason = match networks.by_name.get(name) {
                 None => no_such(name),
                 Some(it) if it.parties().is_empty() => {

@@ -17,6 +17,7 @@ pub mod loads;
 pub mod networks;
 pub mod orders;
 pub mod page;
+pub mod party_list;
 pub mod problem;
 pub mod program;
 pub mod recognition;

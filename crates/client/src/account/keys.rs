@@ -8,7 +8,8 @@
 use crate::Config;
 use bulkhead_primitives::{Digest, PublicKey, SecretKey, key_agreement};
 use bulkhead_protocol::account::{
-    AccountRecord, Application, Declaration, Device, KeyBytes, Keyring, Profile, Sealed, WorkingKey,
+    AccountRecord, Application, CarrierNumber, Declaration, Device, KeyBytes, Keyring, Profile,
+    Sealed, WorkingKey,
 };
 use bulkhead_protocol::genesis::Cluster;
 use rand::{CryptoRng, RngExt};
@@ -290,6 +291,10 @@ impl RecoveryCode {
         random: &mut impl CryptoRng,
     ) -> Result<Declaration, AccountError> {
         if let Some(profile) = amendment.profile {
+            if profile.carrier_number != record.profile.carrier_number {
+                let read = CarrierNumber::read(&profile.carrier_number);
+                read.map_err(|flaw| AccountError::Refused(flaw.to_string()))?;
+            }
             record.profile = profile;
         }
         if let Some((name, key)) = amendment.new_device {

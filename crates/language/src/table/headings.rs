@@ -207,7 +207,7 @@ pub(super) fn words(name: &str) -> Vec<String> {
 }
 
 /// Whether a heading has a word of `name`, or is that name, but for a slip.
-fn may_mean(heading: &str, name: &str) -> bool {
+pub(super) fn may_mean(heading: &str, name: &str) -> bool {
     let is_near = |written: &String, meant: &String| {
         let slips_max = match meant.len() {
             0..4 => 0,

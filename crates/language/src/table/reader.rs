@@ -42,7 +42,16 @@ pub struct Table<'a> {
     headings: Vec<String>,
     header_line: usize,
     others: Vec<OwnColumn>,
-    skipped_lines: Vec<usize>,
+    remarks: Vec<Remark>,
+}
+
+/// A line that is no row.
+pub struct Remark {
+    pub line: usize,
+    /// Whether it is above the names of the columns.
+    pub is_title: bool,
+    /// Those that are neither empty, nor a comment, nor in a column that is marked as the file's own.
+    pub cells: Vec<String>,
 }
 
 /// A line ends with LF, CRLF or CR.
@@ -209,7 +218,7 @@ impl<'a> Table<'a> {
             headings,
             header_line,
             others: Vec::new(),
-            skipped_lines: Vec::new(),
+            remarks: Vec::new(),
         };
         table.check_header_form()?;
         table.find_own_columns()?;
@@ -298,7 +307,12 @@ impl<'a> Table<'a> {
             }
             self.check_remark(above.record.iter())
                 .map_err(|flaw| format!("line {line} {flaw}"))?;
-            self.skipped_lines.push(line);
+            let cells = above.cells().into_iter().filter(|it| !it.is_empty());
+            self.remarks.push(Remark {
+                line,
+                is_title: true,
+                cells: cells.collect(),
+            });
         }
         Ok(())
     }
@@ -384,7 +398,16 @@ impl<'a> Table<'a> {
                 {
                     return Some((line, Err(format!("it {flaw}"))));
                 }
-                self.skipped_lines.push(line);
+                let mut cells = Vec::from_iter(self.own_cells().map(|(_, cell)| cell.into()));
+                // A company may be called `#1 Trucking`, but then its row has more.
+                if self.records.is_comment() && cells.len() == 1 {
+                    cells.clear();
+                }
+                self.remarks.push(Remark {
+                    line,
+                    is_title: false,
+                    cells,
+                });
                 continue;
             }
             return Some((
@@ -527,6 +550,24 @@ impl<'a> Table<'a> {
         }
     }
 
+    /// Those of the unknown columns that are not marked as the file's own.
+    pub(super) fn own_headings(&self) -> impl Iterator<Item = &str> {
+        let all = self.others.iter().map(|it| &*self.headings[it.index]);
+        all.filter(|it| !headings::is_marked_as_own(it))
+    }
+
+    /// What this row has in those, each cell after its heading.
+    pub(super) fn own_cells(&self) -> impl Iterator<Item = (&str, &str)> {
+        let all = self.others.iter();
+        let all = all.map(|it| (&*self.headings[it.index], self.records.cell(it.index)));
+        all.filter(|(heading, cell)| !cell.is_empty() && !headings::is_marked_as_own(heading))
+    }
+
+    /// The lines that have been passed over so far.
+    pub(super) fn remarks(&self) -> &[Remark] {
+        &self.remarks
+    }
+
     /// What has been passed over so far.
     pub fn notes(&self) -> Vec<String> {
         let mut notes = Vec::new();
@@ -540,8 +581,8 @@ impl<'a> Table<'a> {
                 listed("the column", used.into_iter())
             ));
         }
-        if !self.skipped_lines.is_empty() {
-            let lines = listed("line", self.skipped_lines.iter().map(usize::to_string));
+        if !self.remarks.is_empty() {
+            let lines = listed("line", self.remarks.iter().map(|it| it.line.to_string()));
             notes.push(format!("passed over {lines}, as a title or a remark"));
         }
         notes

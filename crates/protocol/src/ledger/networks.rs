@@ -1,6 +1,6 @@
 //! The posters' [networks](crate::network), and who is shown which auction: rules NW1, NW2 and NW4.
 
-use super::{Deployment, Rejection, history::History, require, require_now};
+use super::{Deployment, OPEN_ROUNDS, Rejection, history::History, require, require_now};
 use crate::{
     bars::Bars,
     bidder::{Listed, Reach},
@@ -74,12 +74,20 @@ impl Deployment {
             .is_some_and(|it| it.networks.contains_key(&auction))
     }
 
+    /// Whether a party has its networks' invitations to a round. One that is revoked may be a thief, so
+    /// it has none after the round that was open then. It can bid in none of those.
+    pub fn heeds_invitations(&self, round: u64, party: Party) -> bool {
+        let until_round = self.admission(party).and_then(|it| it.until_round);
+        until_round.is_none_or(|until| round.saturating_add(OPEN_ROUNDS) <= until)
+    }
+
     /// An auction as this party is shown it.
     pub fn listed_for(&self, round: u64, auction: AuctionId, party: Party) -> Option<Listed> {
         let parameters = self.auctions(round).get(auction as usize)?;
+        let is_invited = |it: &Invited| it.has(party) && self.heeds_invitations(round, party);
         let reach = match self.invited_to(round, auction) {
             None => Reach::Open,
-            Some((poster, invited)) if party == poster || invited.has(party) => Reach::Invited,
+            Some((poster, invited)) if party == poster || is_invited(&invited) => Reach::Invited,
             Some(_) => {
                 return Some(Listed {
                     auction,

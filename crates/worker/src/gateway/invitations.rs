@@ -19,7 +19,9 @@ struct Index {
 
 impl Invitations {
     pub fn of(&mut self, deployment: &Deployment, round: u64, party: Party) -> Vec<AuctionId> {
-        if deployment.private_runs(round).next().is_none() {
+        if deployment.private_runs(round).next().is_none()
+            || !deployment.heeds_invitations(round, party)
+        {
             return Vec::new();
         }
         let key = (deployment.id, round);

@@ -1,7 +1,7 @@
 //! `shipper find` and `shipper network`: the carriers that a shipper has approved.
 
 use crate::{
-    agent_calls::{Agent, items},
+    agent_calls::{Agent, items, print_notes},
     print_line,
 };
 use anyhow::{Context, Result};
@@ -112,6 +112,8 @@ impl Carriers {
             None => request.body(serde_json::to_vec(&self.carriers)?.into())?,
         };
         let answer = agent.ask(request, self.file.as_deref()).await?;
-        print_line(serde_json::from_slice::<Value>(&answer)?)
+        let answer: Value = serde_json::from_slice(&answer)?;
+        print_notes(&answer, self.file.as_deref());
+        print_line(answer)
     }
 }

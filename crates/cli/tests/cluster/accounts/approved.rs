@@ -111,6 +111,70 @@ fn bid(agent: &Agent, round: u64, auction: u32, dollars: u32) -> (u16, Json) {
 }
 
 #[test]
+fn a_list_means_the_company_that_has_its_number_and_a_revoked_one_is_shut_out() {
+    let board = Board::open();
+    let Board { mill, market, .. } = &board;
+    let shipper = |words: &str| market.run(&format!("shipper Mill {words}"));
+    let members = || {
+        let listed = lines(&shipper("network list core").succeeds());
+        Json::from_iter(listed.iter().map(|it| it["party"].clone()))
+    };
+    let apply = format!("account Anew apply {NEW} --role carrier --company Anew --carrier-number");
+    let refusal = market.run(&format!("{apply} MC-42.5")).fails();
+    assert!(refusal.contains("is a whole number"), "{refusal}");
+
+    board.write(
+        "core.csv",
+        "Company,carrier_number\nAcme,42.0\nRival,7.00\n",
+    );
+    let set = shipper("network set core --file core.csv")
+        .output()
+        .unwrap();
+    let notes = String::from_utf8(set.stderr).unwrap();
+    assert!(
+        notes.contains("passed over the column `Company`"),
+        "{notes}"
+    );
+    assert_eq!(members(), json!(["carrier-100001", "carrier-100002"]));
+    board.write("mixed.csv", "party,carrier_number\ncarrier-100002,MC 42\n");
+    let refusal = shipper("network remove core --file mixed.csv").fails();
+    assert!(refusal.contains("number of carrier-100001"), "{refusal}");
+
+    market.admin("revoke freight carrier-100001").succeeds();
+    market.run(&format!("{apply} MC42")).succeeds();
+    market
+        .run("registrar desk accept Anew/application.txt")
+        .succeeds();
+    board.write("loads.csv", LOADS);
+    shipper("add loads.csv").succeeds();
+    close(&market.folder.path().join("cluster"), "freight");
+    assert!(auctions(&board.rival, 1).to_string().contains("Secret"));
+    let stolen = auctions(&board.acme, 1).to_string();
+    assert!(
+        stolen.contains("origin") && !stolen.contains("Secret"),
+        "{stolen}"
+    );
+
+    shipper("network add core MC-42").succeeds();
+    shipper("network remove core MC-42").succeeds();
+    assert_eq!(members(), json!(["carrier-100002"]));
+    let (_, again) = mill.ask("POST /v1/networks/core/remove", r#"["MC-42"]"#);
+    assert_eq!(again["notes"], json!(["the network did not have MC-42"]));
+
+    // The space does not break, as in a name that is pasted from a mail.
+    let (_, made) = mill.ask("PUT /v1/networks/east%C2%A0coast", r#"["DOT 7"]"#);
+    assert_eq!(made["name"], "east coast");
+    board.write(
+        "east.csv",
+        &LOADS
+            .replace("core", "east\u{a0}coast")
+            .replace("\n1,", "\n91,"),
+    );
+    shipper("add east.csv").succeeds();
+    assert_eq!(mill.ask("GET /v1/loads/91", "").1["network"], "east coast");
+}
+
+#[test]
 fn a_load_is_offered_to_a_network_alone_and_a_rivals_limit_on_trucks_still_holds() {
     let board = Board::open();
     let Board {

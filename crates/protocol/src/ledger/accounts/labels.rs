@@ -1,5 +1,6 @@
 //! What the directory sorts accounts by, so that a search or a carrier number takes no look at them all.
 
+use super::joined_numbers::JoinedNumber;
 use crate::account::{CarrierNumber, Profile};
 use std::ops::RangeInclusive;
 
@@ -22,15 +23,18 @@ fn padded(kind: u8, text: &str, filler: u8) -> Label {
     std::array::from_fn(|_| bytes.next().unwrap_or(filler))
 }
 
-pub(super) fn of(profile: &Profile) -> impl Iterator<Item = Label> + use<> {
-    let company = padded(OF_COMPANY, &plain_name(&profile.company), 0);
-    let number = CarrierNumber::of(&profile.carrier_number);
-    [company].into_iter().chain(number.as_ref().map(of_number))
+/// Some may be equal.
+pub(super) fn of(profile: &Profile) -> Vec<Label> {
+    let mut labels = vec![padded(OF_COMPANY, &plain_name(&profile.company), 0)];
+    let numbers = CarrierNumber::held_by(&profile.carrier_number);
+    labels.extend(numbers.iter().map(|it| of_digits(&it.digits)));
+    labels.extend(JoinedNumber::of(&profile.carrier_number).map(|it| of_digits(&it.digits)));
+    labels
 }
 
-/// It is the same in every register.
-pub(super) fn of_number(number: &CarrierNumber) -> Label {
-    padded(OF_NUMBER, &number.digits, 0)
+/// A number's is the same in every register.
+pub(super) fn of_digits(digits: &str) -> Label {
+    padded(OF_NUMBER, digits, 0)
 }
 
 pub(super) fn of_names_from(start: &str) -> RangeInclusive<Label> {

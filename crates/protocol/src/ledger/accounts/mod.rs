@@ -1,6 +1,7 @@
 //! The ledger's rules for an [`AccountEntry`]: AC1 and AC2 of `docs/protocol/governance.md`.
 
 mod backups;
+mod joined_numbers;
 mod labels;
 mod numbers;
 mod reading;

@@ -2,13 +2,16 @@
 //! `docs/protocol/governance.md`. Rules rely on it to keep a broker off its own load.
 //! And one account for each carrier number: rule AC11.
 
-use super::store::KeyUse;
+use super::{labels, store::KeyUse};
 use crate::{
-    account::{AccountRecord, CarrierNumber, Declaration, KeyBytes},
+    account::{AccountRecord, BadCarrierNumber, CarrierNumber, Declaration, KeyBytes},
     ledger::{Deployment, Ledger, Rejection, require, require_now},
     motion::Bidder,
+    release::SECOND_PROTOCOL,
 };
 use std::collections::BTreeSet;
+
+pub(super) const TAKEN: &str = "another account has that carrier number. If it is this company's and its recovery code is lost, the administrators can revoke it first";
 
 impl Ledger {
     /// The lowest from this one on that no party has ever had, in any role or deployment.
@@ -88,34 +91,53 @@ impl Ledger {
         Ok(())
     }
 
-    /// Accounts that an earlier release has let share a carrier number keep it.
+    /// Accounts that an earlier release has let share a carrier number keep it, however they have written it.
     pub(super) fn require_own_carrier_numbers(
         &self,
         batch: &[Declaration],
     ) -> Result<(), Rejection> {
-        const TAKEN: &str = "another account has that carrier number. If it is this company's and its recovery code is lost, the administrators can revoke it first";
-        let number_of = |record: &AccountRecord| CarrierNumber::of(&record.profile.carrier_number);
+        if self.protocol() < SECOND_PROTOCOL {
+            return self.require_own_joined_numbers(batch);
+        }
         let mut claimed = Vec::<CarrierNumber>::new();
         for Declaration { record, .. } in batch {
-            let Some(number) = number_of(record) else {
-                continue;
-            };
+            let text = &record.profile.carrier_number;
             let old = self.account_with(&record.recovery_key, KeyUse::Recovery);
-            let keeps_it = old.is_some_and(|(_, old)| {
-                number_of(&old).as_ref() == Some(&number) && self.is_trading(&old)
-            });
-            let mut holders = self.accounts_numbered(&number).into_iter();
-            let is_taken = holders
-                .any(|it| it.recovery_key != record.recovery_key && self.is_trading(&it))
-                || claimed.iter().any(|it| number.could_mean(it));
-            require_now(keeps_it || !is_taken, TAKEN)?;
-            claimed.push(number);
+            let old = old.map(|(_, old)| old).filter(|it| self.is_trading(it));
+            let old_text = old.as_ref().map_or("", |it| &it.profile.carrier_number);
+            require(
+                text == old_text || CarrierNumber::read(text).is_ok(),
+                BadCarrierNumber::ADVICE,
+            )?;
+            let kept = CarrierNumber::held_by(old_text);
+            let numbers = CarrierNumber::held_by(text);
+            for number in numbers.iter().filter(|it| !kept.contains(it)) {
+                let mut holders = self.holders_of(number, CarrierNumber::could_be);
+                let is_taken = holders.any(|it| it.recovery_key != record.recovery_key)
+                    || claimed.iter().any(|it| number.could_be(it));
+                require_now(!is_taken, TAKEN)?;
+            }
+            claimed.extend(numbers);
         }
         Ok(())
     }
 
+    /// The accounts, not revoked, that hold a number which `fits` this one.
+    pub(super) fn holders_of(
+        &self,
+        number: &CarrierNumber,
+        fits: fn(&CarrierNumber, &CarrierNumber) -> bool,
+    ) -> impl Iterator<Item = AccountRecord> {
+        let label = labels::of_digits(&number.digits);
+        let alike = self.state.accounts.labelled(label..=label);
+        alike.filter(move |record| {
+            let held = CarrierNumber::held_by(&record.profile.carrier_number);
+            held.iter().any(|it| fits(number, it)) && self.is_trading(record)
+        })
+    }
+
     /// Whether any party of the account is not revoked.
-    fn is_trading(&self, record: &AccountRecord) -> bool {
+    pub(super) fn is_trading(&self, record: &AccountRecord) -> bool {
         self.deployments().iter().any(|deployment| {
             let keys = record.keys.iter();
             let mut parties = keys.filter_map(|it| deployment.admissions.with_key_bytes(&it.key));

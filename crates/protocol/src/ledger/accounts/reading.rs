@@ -1,12 +1,13 @@
 //! What the ledger tells of accounts. All ledgers of one height give the same answers.
 
-use super::{labels, store::KeyUse};
+use super::{joined_numbers::JoinedNumber, labels, store::KeyUse};
 use crate::{
     account::{AccountRecord, CarrierNumber, KeyBytes, Profile},
     ledger::{Deployment, Ledger},
     registry::{
         AccountView, DIRECTORY_PAGE, DirectoryPage, Lookup, Membership, Onlooker, SEARCH_PAGE,
     },
+    release::SECOND_PROTOCOL,
 };
 use bulkhead_primitives::{DeploymentId, Party, PublicKey};
 
@@ -130,8 +131,7 @@ impl Ledger {
             }
             Lookup::CarrierNumbers(numbers) => {
                 let numbers = numbers.iter().take(DIRECTORY_PAGE);
-                let numbers = numbers.filter_map(|it| CarrierNumber::of(it));
-                let found = numbers.flat_map(|it| self.accounts_numbered(&it));
+                let found = numbers.flat_map(|it| self.accounts_numbered(it));
                 page.profiles = deployment.trading_parties(found);
             }
             Lookup::ChangedAfter(stamp) => {
@@ -159,21 +159,27 @@ impl Ledger {
         page
     }
 
-    /// The accounts whose carrier number this one could mean.
-    pub(super) fn accounts_numbered(&self, number: &CarrierNumber) -> Vec<AccountRecord> {
-        let label = labels::of_number(number);
-        let is_meant = |record: &AccountRecord| {
-            CarrierNumber::of(&record.profile.carrier_number)
-                .is_some_and(|it| number.could_mean(&it))
-        };
-        let alike = self.state.accounts.labelled(label..=label);
-        alike.take(SEARCH_PAGE).filter(is_meant).collect()
+    /// The accounts whose carrier number this text could mean.
+    fn accounts_numbered(&self, text: &str) -> Vec<AccountRecord> {
+        if self.protocol() < SECOND_PROTOCOL {
+            let number = JoinedNumber::of(text);
+            return number.map_or_else(Vec::new, |it| self.accounts_with_joined(&it));
+        }
+        let mut found = Vec::new();
+        for number in CarrierNumber::read(text).unwrap_or_default() {
+            let holders = self.holders_of(&number, CarrierNumber::could_mean);
+            for record in holders.take(SEARCH_PAGE - found.len()) {
+                if !found.contains(&record) {
+                    found.push(record);
+                }
+            }
+        }
+        found
     }
 
     /// More than a page only if it has left some out.
     fn search(&self, text: &str) -> Vec<AccountRecord> {
-        let number = CarrierNumber::of(text);
-        let mut found = number.map_or_else(Vec::new, |it| self.accounts_numbered(&it));
+        let mut found = self.accounts_numbered(text);
         let start = labels::plain_name(text);
         let named = self.state.accounts.labelled(labels::of_names_from(&start));
         for record in named.take(SEARCH_PAGE + 1) {

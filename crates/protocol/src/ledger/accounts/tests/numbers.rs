@@ -1,7 +1,10 @@
 //! An account's one number, in all its roles and deployments.
 
 use super::*;
-use crate::limits::{Capacity, Quota};
+use crate::{
+    fixtures::raise_protocol,
+    limits::{Capacity, Quota},
+};
 
 const ROLES: [&str; 2] = ["carrier", "shipper"];
 const SMALL: Quota = Quota { slots: 1, ..QUOTA };
@@ -256,9 +259,19 @@ fn numbered(company: &str, carrier_number: &'static str) -> Owner {
     }
 }
 
+/// On the first protocol, and on the second.
+fn markets() -> [Market; 2] {
+    let mut raised = Market::new();
+    raise_protocol(&mut raised.0);
+    [Market::new(), raised]
+}
+
 #[test]
 fn a_carrier_number_has_one_account_however_it_is_spelt_until_that_is_revoked() {
-    let mut market = Market::new();
+    markets().into_iter().for_each(give_each_number_once);
+}
+
+fn give_each_number_once(mut market: Market) {
     market.appoint(NEW, Some(FIRST_NUMBER), None);
     let acme = numbered("Acme", "MC-012345");
     market.join(OLD, &acme).unwrap();
@@ -298,7 +311,10 @@ fn a_carrier_number_has_one_account_however_it_is_spelt_until_that_is_revoked() 
 
 #[test]
 fn the_directory_finds_a_company_by_the_start_of_its_name_or_by_its_number() {
-    let mut market = Market::new();
+    markets().into_iter().for_each(search_directory);
+}
+
+fn search_directory(mut market: Market) {
     for (company, number) in [
         ("The Acme Co.", "MC 1"),
         ("ACME Freight", "DOT 1"),
@@ -318,4 +334,49 @@ fn the_directory_finds_a_company_by_the_start_of_its_name_or_by_its_number() {
     let searches = ["acme", "Acme F", "mc-1", "1", "gone", "freight"];
     let expected: [&[u32]; 6] = [&[1000, 1001], &[1001], &[1000], &[1000, 1001], &[], &[]];
     assert_eq!(searches.map(found), expected);
+}
+
+#[test]
+fn no_other_spelling_of_a_number_opens_a_second_account() {
+    for (first, second) in [
+        ("123456", "MC-123456"),
+        ("MC-123456", "MC-123456-C"),
+        ("MC-123456", "MC Number 123456"),
+        ("MC-123456", "Docket MC-123456"),
+        ("MC-123456", "123456.0"),
+        ("MC-123456", "USDOT 7 / MC 123456"),
+        ("MC 654321 / USDOT 2345678", "MC-654321"),
+        ("MC 654321 / USDOT 2345678", "DOT 2345678"),
+        ("Texas 123456", "MC-123456"),
+    ] {
+        let mut market = Market::new();
+        market.join(OLD, &numbered("First", first)).unwrap();
+        raise_protocol(&mut market.0);
+        let again = market.join(OLD, &numbered("Second", second));
+        assert_refused(again, "that carrier number");
+    }
+    let [_, mut market] = markets();
+    let twins =
+        [("One", "7"), ("Two", "MC 7")].map(|(it, number)| numbered(it, number).declare(None));
+    let together = market.0.require_own_carrier_numbers(&twins);
+    assert_refused(together, "that carrier number");
+    let unknown = market.join(OLD, &numbered("Third", "MCC 123456"));
+    assert_refused(unknown, "is a whole number after");
+}
+
+#[test]
+fn accounts_that_share_a_number_from_the_first_protocol_keep_it() {
+    let mut market = Market::new();
+    market.appoint(NEW, Some(FIRST_NUMBER), None);
+    let owners = [("A", "123456"), ("B", "MC-123456"), ("C", "MCC 123456")];
+    let owners = owners.map(|(company, number)| numbered(company, number));
+    for owner in &owners {
+        market.join(OLD, owner).unwrap();
+    }
+    raise_protocol(&mut market.0);
+    let snapshot = codec::decode(&codec::encode(&market.0.snapshot())).unwrap();
+    market.0 = Ledger::restore(snapshot).unwrap();
+    for owner in owners {
+        market.join(NEW, &owner.next()).unwrap();
+    }
 }

@@ -112,6 +112,26 @@ fn assert_refused(outcome: Result<(), Rejection>, words: &str) {
 }
 
 #[test]
+fn a_revoked_party_is_shown_no_private_load_that_is_listed_afterwards() {
+    let mut ledger = barrable();
+    change(&mut ledger, "core", amend(&[1, 2], &[])).unwrap();
+    pass_a_round(&mut ledger, &[private_load()]);
+    let revocation = Change::Revoke {
+        deployment: 1,
+        party: party(1),
+    };
+    enact(&mut ledger, revocation).unwrap();
+    pass_a_round(&mut ledger, &[]);
+    pass_a_round(&mut ledger, &[]);
+    let is_shown = |number, round| {
+        let listed = deployment(&ledger).listed_for(round, 0, party(number));
+        listed.unwrap().reach == Reach::Invited
+    };
+    assert_eq!([1, 2, 3].map(|it| is_shown(1, it)), [true, false, false]);
+    assert_eq!([1, 2, 3].map(|it| is_shown(2, it)), [true; 3]);
+}
+
+#[test]
 fn a_round_takes_a_network_as_it_stood_at_its_listing_and_one_that_is_gone_has_nobody() {
     let mut ledger = barrable();
     change(&mut ledger, "core", amend(&[1], &[])).unwrap();

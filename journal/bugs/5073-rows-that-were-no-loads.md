@@ -1,0 +1,13 @@
+# A row of totals and a spreadsheet's form of a reference were posted as loads
+
+**Found by** an independent test of files as people save them.
+
+**How it showed.** A carrier won the load `Total` at the summed reserve. `450012345678` came back from a spreadsheet as `4.50012E+11`, and the freight was awarded twice.
+
+**Cause.** Since references became text, a file's column could hold anything.
+
+**Mend.** A file is refused for a row whose label or sums make it a total, and for a reference that is an exponent, a formatted number, an error value or a formula. To read `88214.0` as 88214 was rejected: a load may already be live under the longer form, and would then be posted twice. A row that withdraws is spared, so that such a load can be cancelled.
+
+The reader sees one file, so it cannot tell that `123` was `00123`, or that `1-Mar` was `3-1`.
+
+**Tests.** `a_row_of_totals_is_no_load` and `a_reference_that_a_spreadsheet_has_changed_is_refused`.
