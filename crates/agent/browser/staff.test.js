@@ -82,7 +82,7 @@ test("the staff's pages", { timeout: 4 * PATIENCE_MS }, async (context) => {
   });
 
   await context.test("a registrar accepts only what it ticks, and suspends a carrier", async () => {
-    await type(`account acme apply ${joining} --role carrier --carrier-number MC-1 --company`, COMPANY);
+    const { stdout: code } = await type(`account acme apply ${joining} --role carrier --carrier-number MC-1 --company`, COMPANY);
     await type(`account rival apply ${joining} --role carrier --carrier-number MC-2 --company Rival`);
     const [acme, rival] = ["acme", "rival"].map((it) => readFileSync(join(cwd, it, "application.txt"), "utf8"));
     const companies = async () => (await type("registrar desk list")).stdout.trim().split("\n").map((it) => JSON.parse(it).profile.company);
@@ -110,16 +110,32 @@ test("the staff's pages", { timeout: 4 * PATIENCE_MS }, async (context) => {
     await button("Accept the ticked applications").click();
     await see(part("Applications"), "Accepted as carrier-100001");
 
-    const suspend = async (party) => {
-      await page.getByLabel("Party").fill(party);
+    const find = async (text) => {
       await page.getByLabel("Reason").fill("<i>double brokering");
-      await button("Suspend").click();
+      await page.getByLabel("Company, carrier number or party").fill(text);
+      await page.keyboard.press("Enter");
     };
-    await suspend("nobody");
-    await see(part("Suspensions"), "is no party");
-    await suspend("carrier-100000");
+    await find("nobody");
+    await see(part("Suspensions"), "No company matches");
+    for (const text of ["carrier-100001", "acme", "mc 2"]) {
+      await find(text);
+      await see(part("Suspensions"), text === "acme" ? `${COMPANY} · MC-1 · carrier-100000` : "Rival · MC-2 · carrier-100001");
+    }
+    assert.equal((await type("registrar desk suspensions")).stdout, "", "Enter alone has suspended a carrier");
+    await find("MC-1");
+    await button("Suspend carrier-100000").click();
     await see(`${part("Suspensions")} .held`, `${COMPANY}<i>double brokering`);
     assert.equal(JSON.parse((await type("registrar desk suspensions")).stdout).status, "suspended");
+
+    const renaming = type(`account acme apply ${joining} --role carrier --carrier-number MC-7 --company New`);
+    renaming.child.stdin.end(code);
+    await renaming;
+    await type(`account twin apply ${joining} --role carrier --carrier-number DOT-1 --company Twin`);
+    await review(["acme", "twin"].map((it) => readFileSync(join(cwd, it, "application.txt"), "utf8")).join("\n"));
+    await see(part("Applications"), `Until now: ${COMPANY} · MC-1Suspended as carrier-100000: <i>double brokering`);
+    await see(part("Applications"), `the same digits: ${COMPANY} · MC-1 · carrier-100000 · suspended: <i>double`);
+    await picture("staff-known", true);
+
     page.once("dialog", (dialog) => dialog.accept());
     await button("Lift").click();
     await see(part("Suspensions"), "carrier-100000: lifted");

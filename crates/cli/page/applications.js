@@ -17,7 +17,11 @@
  * @property {string} [takes_over_key]
  * @property {string[]} [parties]
  * @property {{ deployment: string, party: string }[]} [revoked]
+ * @property {{ company: string, carrier_number: string }} [until_now]
+ * @property {{ party: string, reason: string }[]} [suspended]
+ * @property {Known[]} [same_digits]
  */
+/** @typedef {{ party: string, company: string | null, carrier_number: string | null, suspended_for: string | null }} Known */
 /** @typedef {{ party: string, company?: string | null, status: string, reason?: string, from_round?: number, until_round?: number | null }} Suspension */
 
 import { call } from "./api.js";
@@ -27,16 +31,26 @@ import { act, live, section } from "./sections.js";
 /** @param {Report<unknown>} report */
 const warningsOf = ({ warnings }) => warnings.map((warning) => make("p.bad", { role: "alert" }, sentence(warning)));
 
+/** @param {(string | null)[]} texts */
+const apart = (texts) => texts.filter(Boolean).map((text, place) => [place > 0 && " · ", make("bdi", text)]);
+
+/** @param {Known} known */
+const identify = ({ party, company, carrier_number: number, suspended_for: reason }) =>
+  apart([company ?? "No account", number, party, reason === null ? null : `suspended: ${reason}`]);
+
 /** @param {Application} application */
-function describe({ source, status, profile, roles = [], deployment, parties, revoked = [], ...rest }) {
+function describe({ source, status, profile, roles = [], deployment, parties, revoked = [], suspended = [], ...rest }) {
   if (!profile) return make("div.bad", `${source}: ${status}`);
   const { company, ...details } = profile;
   const wish = `${rest.new_account ? "A new account" : "A known account"}, as ${roles.join(" and ")} in ${deployment}`;
   return make(
     "div.grow",
     make("strong", make("bdi", company)),
-    make("div", Object.values(details).filter(Boolean).map((text, place) => [place > 0 && " · ", make("bdi", text)])),
+    make("div", apart(Object.values(details))),
     make("div.faint", wish),
+    rest.until_now && make("div.wait", "Until now: ", apart([rest.until_now.company, rest.until_now.carrier_number])),
+    suspended.map(({ party, reason }) => make("div.bad", `Suspended as ${party}: `, make("bdi", reason))),
+    rest.same_digits?.map((it) => make("div.bad", "Another account's number has the same digits: ", identify(it))),
     rest.takes_over_key && make("div.wait", "It takes over the key ", make("code", rest.takes_over_key)),
     revoked.map(({ deployment: where, party }) => make("div.bad", `Revoked as ${party} in ${where}`)),
     parties ? make("div.good", `Accepted as ${parties.join(" and ")}`) : status && make("div.bad", sentence(status)),
@@ -114,13 +128,25 @@ function suspensions() {
   };
   /** @param {Report<Suspension>} report */
   const draw = ({ lines }) => (lines.length > 0 ? lines.map(row) : [make("p.faint", "Nobody is suspended.")]);
-  const party = make("input", { required: true, ariaLabel: "Party", placeholder: "carrier-100003" });
+  const search = make("input", { required: true, size: 32, ariaLabel: "Company, carrier number or party", placeholder: "Company, carrier number or party" });
   const reason = make("input", { required: true, size: 32, ariaLabel: "Reason", placeholder: "The reason, which the party is shown" });
+  /**
+   * A suspension voids saved bids for good, so it takes a click beside the company's name.
+   * @param {Known} known
+   */
+  const candidate = (known) => {
+    const onclick = () => reason.reportValidity() && decide(known.party, reason.value);
+    return make("div.held.row", make("div.grow", identify(known)), known.suspended_for === null && make("button", { onclick }, `Suspend ${known.party}`));
+  };
   const onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
-    decide(party.value, reason.value);
+    act(box, async () => {
+      /** @type {Report<Known>} */
+      const report = await call("search", { method: "POST", body: search.value });
+      return [...warningsOf(report), ...(report.lines.length > 0 ? report.lines.map(candidate) : [make("p.faint", "No company matches.")])];
+    });
   };
-  return section("Suspensions", make("form.row", { onsubmit }, party, reason, make("button", "Suspend")), box, live("suspensions", draw));
+  return section("Suspensions", make("form.row", { onsubmit }, search, reason, make("button", "Find")), box, live("suspensions", draw));
 }
 
 export const registrarsSections = () => [applications(), suspensions()];

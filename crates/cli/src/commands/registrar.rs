@@ -1,3 +1,4 @@
+mod known;
 mod page;
 mod report;
 mod suspensions;
@@ -8,9 +9,10 @@ use crate::{
     files, staff_page,
     values::seconds,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_client::account::Registry;
 use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     account::{APPLICATIONS_IN_A_BATCH, Declaration, KeyBytes},
     ledger::Rejection,
@@ -231,12 +233,14 @@ impl Registrar {
         let view = self
             .patiently(self.registry.registrar(&self.deployment))
             .await?;
-        view.with_context(|| {
-            format!(
-                "the operators have not named this key the registrar of `{}`",
-                self.deployment
-            )
-        })
+        view.ok_or_else(|| self.not_named())
+    }
+
+    fn not_named(&self) -> anyhow::Error {
+        anyhow!(
+            "the operators have not named this key the registrar of `{}`",
+            self.deployment
+        )
     }
 
     async fn review(&self, applicants: &Applicants, report: &mut impl Report) -> Result<()> {
@@ -244,12 +248,24 @@ impl Registrar {
         let applicants = &applicants.whole;
         let mut lines = Vec::from_iter(applicants.iter().map(Applicant::describe));
         let patience = self.timeout.min(timing::STEP_TIMEOUT);
-        let questions = applicants.iter().zip(&mut lines).map(|(applicant, line)| {
-            self.host
-                .timeout(patience, self.add_what_is_known(applicant, line))
-        });
+        let background = self
+            .host
+            .timeout(patience, self.background(applicants))
+            .await;
+        let known = background.as_ref().and_then(Option::as_ref);
+        let questions = applicants
+            .iter()
+            .zip(&mut lines)
+            .map(async |(applicant, line)| {
+                let asking = self.add_what_is_known(applicant, line);
+                let own = self.host.timeout(patience, asking).await?;
+                if let Some(known) = known {
+                    known.add_to(line, applicant, &own);
+                }
+                Some(())
+            });
         let answers = stream::iter(questions).buffer_unordered(QUESTIONS_AT_ONCE);
-        if answers.any(async |answer| answer.is_none()).await {
+        if answers.any(async |answer| answer.is_none()).await || background.is_none() {
             report.warn(
                 "too few operators answered, so not all revocations and accounts are shown".into(),
             );
@@ -260,18 +276,22 @@ impl Registrar {
     }
 
     /// Adds its revocations, and the parties that it has if there is nothing left to accept.
-    async fn add_what_is_known(&self, applicant: &Applicant, line: &mut Value) {
+    /// Gives the parties that it has here.
+    async fn add_what_is_known(&self, applicant: &Applicant, line: &mut Value) -> BTreeSet<Party> {
         let record = &applicant.declaration.record;
         let Some(account) = self.registry.account(record.recovery_key).await else {
             let named = self.revocations_of_adopted_key(applicant).await;
-            return note_revocations(line, named.unwrap_or_default());
+            note_revocations(line, named.unwrap_or_default());
+            return BTreeSet::new();
         };
+        known::add_former_profile(line, applicant, &account);
         note_revocations(line, revocations(&account));
         if account.record.revision >= record.revision
             && let Ok(parties) = self.parties_of(applicant, &account)
         {
             line["parties"] = parties.into();
         }
+        self.memberships(&account).map(|it| it.party).collect()
     }
 
     /// `None` if it would take over no bare key.

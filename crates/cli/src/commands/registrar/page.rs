@@ -53,6 +53,7 @@ impl Registrar {
                 let measure = reason.map_or(Measure::Lift, |reason| Measure::Suspend { reason });
                 self.decide(&party, measure, report).await
             }
+            (Method::POST, "search") => self.find(str::from_utf8(&body)?.trim(), report).await,
             (Method::POST, "review") => {
                 let applicants = read(report)?;
                 let damaged = report.lines.len();

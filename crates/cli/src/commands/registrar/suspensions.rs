@@ -15,7 +15,12 @@ fn roles(view: &RegistrarView) -> impl Iterator<Item = &RoleBudget> {
     view.mandate.iter().flat_map(|it| &it.budget)
 }
 
-fn party_named(view: &RegistrarView, name: &str) -> Option<Party> {
+pub(super) fn name_of(view: &RegistrarView, party: Party) -> String {
+    let role = roles(view).find(|it| it.role == party.role);
+    format!("{}-{}", role.map_or("party", |it| &it.name), party.number)
+}
+
+pub(super) fn party_named(view: &RegistrarView, name: &str) -> Option<Party> {
     let (role, number) = name.trim().rsplit_once('-')?;
     Some(Party {
         role: roles(view)
@@ -68,11 +73,9 @@ impl Registrar {
             .patiently(self.registry.directory(view.deployment, parties))
             .await?;
         for (party, suspension) in suspensions {
-            let role = roles(view).find(|it| it.role == party.role);
-            let role = role.map_or("party", |it| &it.name);
             let profile = page.profiles.iter().find(|(of, _)| *of == party);
             report.line(json!({
-                "party": format!("{role}-{}", party.number),
+                "party": name_of(view, party),
                 "company": profile.map(|(_, it)| &it.company),
                 "status": if suspension.until_round.is_some() { "lifted" } else { "suspended" },
                 "from_round": suspension.from.round,
