@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 /// The log takes a change within a few round trips.
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(2);
 
-/// Why a network stays as it was.
+/// Why a network is not as it was asked to be.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum NetworkError {
     /// The rule has no networks.
@@ -25,6 +25,11 @@ pub enum NetworkError {
     /// With the ledger's reason.
     #[error("{0}")]
     Refused(String),
+    /// The change may have been made, and undone since.
+    #[error(
+        "another device has changed your networks at the same time, and this one is not as you asked; look at it, and ask again if need be"
+    )]
+    Overtaken,
 }
 
 impl Client {
@@ -57,7 +62,7 @@ impl Client {
     }
 
     /// Gives a network the parties that `wanted` makes of its present ones. On either side, `None` is no network.
-    /// If another device changes any network meanwhile, `wanted` is asked again.
+    /// If another device's change is known to have taken the place of ours, `wanted` is asked again.
     ///
     /// It returns once the log has the change, which every round that is listed from then on takes.
     pub async fn change_network(
@@ -65,19 +70,17 @@ impl Client {
         name: &NetworkName,
         wanted: impl Fn(Option<BTreeSet<Party>>) -> Option<BTreeSet<Party>>,
     ) -> Result<Networks, NetworkError> {
+        // Or this process's own changes would overtake each other.
+        let _turn = self.0.changing_network.lock().await;
         let mut networks = self.networks().await;
         let present = |networks: &Networks| {
             let invited = networks.by_name.get(name)?;
             Some(BTreeSet::from_iter(invited.parties().iter().copied()))
         };
-        // Whether the operators have shown that the answer is not an old one.
-        let mut is_current = false;
+        // Even a change of nothing is sent, since only its place in the log shows that the answer was not an old one.
         loop {
             let old = present(&networks);
             let new = wanted(old.clone());
-            if is_current && new == old {
-                return Ok(networks);
-            }
             let old = old.unwrap_or_default();
             let edit = new.map_or(Edit::Delete, |new| Edit::Amend {
                 added: new.difference(&old).copied().collect(),
@@ -94,7 +97,18 @@ impl Client {
             .await?;
             self.note_network_changes(expected.changes);
             networks = self.networks().await;
-            is_current = networks == expected;
+            if networks == expected {
+                return Ok(networks);
+            }
+            // The log does not say whose change has which place. Ours may be among several, and to send
+            // it again would undo a later one, such as the removal of a party that we have added.
+            if networks.changes > expected.changes {
+                let now = present(&networks);
+                if wanted(now.clone()) != now {
+                    return Err(NetworkError::Overtaken);
+                }
+                return Ok(networks);
+            }
         }
     }
 

@@ -2,7 +2,11 @@
 
 use super::{Answer, Change, Shared};
 use crate::{
-    driver::{AgentContext, networks::Amendment},
+    driver::{
+        AgentContext,
+        arrivals::{Arrival, SlotId},
+        networks::Amendment,
+    },
     model::{
         networks::{self, Found, Network, NetworkSummary},
         party_list::PartyList,
@@ -55,6 +59,9 @@ enum ChangeAnswer {
     /// A row is wrong, or a limit is reached. Nothing was done.
     #[response(status = UNPROCESSABLE_ENTITY)]
     Wrong(Problem),
+    /// Another device has changed the networks at the same time, and this one is not as asked.
+    #[response(status = CONFLICT)]
+    Overtaken(Problem),
     /// It may still be changed.
     #[response(status = GATEWAY_TIMEOUT)]
     Undecided(Problem),
@@ -103,6 +110,18 @@ async fn network(
     Ok(Json(bidder.network(&name_in(&name)?).await?))
 }
 
+/// Requests for one network are carried out in the order in which they were sent.
+async fn turn(
+    context: &AgentContext,
+    change: &Change,
+    name: &NetworkName,
+) -> Result<Arrival, Problem> {
+    let arrival = context.arrivals.add(change.position);
+    arrival.set_slots([SlotId::Network(name.clone())].into());
+    arrival.turn(None).await?;
+    Ok(arrival)
+}
+
 async fn amend(
     context: &AgentContext,
     change: Change,
@@ -111,6 +130,7 @@ async fn amend(
     body: &[u8],
 ) -> Answer<NetworkSummary> {
     let name = name_in(name)?;
+    let _turn = turn(context, &change, &name).await?;
     let bidder = context.keeper_of_networks().await?;
     let list = PartyList::read(body, change.is_csv, bidder.interface())?;
     Ok(Json(bidder.amend_network(&name, amendment, list).await?))
@@ -164,8 +184,14 @@ async fn remove_from_network(
 ))]
 async fn delete_network(
     State(context): Shared,
+    change: Change,
     Path(NetworkPath { name }): Path<NetworkPath>,
 ) -> Answer<Vec<NetworkSummary>> {
-    context.delete_network(&name_in(&name)?).await?;
+    let name = name_in(&name)?;
+    let turn = turn(&context, &change, &name).await?;
+    // A load that was posted earlier may be offered to it.
+    turn.let_pass(|it| matches!(it, SlotId::Load(_))).await;
+    context.delete_network(&name).await?;
+    drop(turn);
     list_networks(State(context)).await
 }

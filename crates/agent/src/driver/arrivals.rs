@@ -14,7 +14,7 @@
 
 use crate::model::problem::Problem;
 use bulkhead_primitives::{AuctionId, Window};
-use bulkhead_protocol::{ledger::OPEN_ROUNDS, load::Reference};
+use bulkhead_protocol::{ledger::OPEN_ROUNDS, load::Reference, network::NetworkName};
 use serde::Deserialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +35,7 @@ pub enum SlotId {
     StandingBid {
         name: String,
     },
+    Network(NetworkName),
 }
 
 /// Where a request stands in the order of sending.

@@ -157,7 +157,10 @@ impl Bidder {
         let doubt = "too few operators have answered; the change may still be made, so look at the network again";
         let outcome = self.host.timeout(TIMEOUT, changing).await;
         let outcome = outcome.ok_or_else(|| Problem::new(Kind::Undecided, doubt))?;
-        outcome.map_err(|error| Problem::invalid(format!("nothing was done, because {error}")))
+        outcome.map_err(|error| match error {
+            NetworkError::Overtaken => Problem::new(Kind::Conflict, error.to_string()),
+            _ => Problem::invalid(format!("nothing was done, because {error}")),
+        })
     }
 
     /// A load that is offered to nobody would run, and never be awarded. Each gets its network's [`stored_name`].

@@ -5,7 +5,7 @@ use crate::{
     privacy::{answers, price},
     *,
 };
-use bulkhead_client::{Post, PostOptions};
+use bulkhead_client::{NetworkError, Post, PostOptions};
 use bulkhead_primitives::{Party, Window};
 use bulkhead_protocol::{
     bidder::{Interest, Listed, Packing, Reach, Request, Selection},
@@ -14,7 +14,10 @@ use bulkhead_protocol::{
     motion::Bidder,
     network::NetworkName,
 };
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 const PRIVATE: &str = "
 committee 7 tolerating 2;
@@ -250,5 +253,33 @@ fn two_devices_that_change_a_network_at_once_lose_neither_change() {
         exchange.world.sleep(A_WHILE).await;
         let parties = office.networks().await.by_name[&name].parties().to_vec();
         assert_eq!(BTreeSet::from_iter(parties), [CARRIER].into());
+    });
+}
+
+#[test]
+fn an_addition_whose_answer_is_late_does_not_undo_a_later_removal() {
+    test_with(setup(), async |exchange| {
+        let laptop = list(&exchange, 1).await;
+        let is_deaf = Arc::new(AtomicBool::new(true));
+        let deafness = is_deaf.clone();
+        let hear = move |_, reply| match reply {
+            Reply::NetworkChange(..) if deafness.load(Relaxed) => Vec::new(),
+            reply => vec![reply],
+        };
+        let machine = exchange.world.machine("office");
+        let office = exchange.client_on(&machine, SHIPPER, Arc::new(hear)).await;
+        let name = core();
+        let members = async || laptop.networks().await.by_name[&name].parties().to_vec();
+        let adding = office.change_network(&name, |old| Some(&old? | &[CARRIER].into()));
+        let removing = async {
+            exchange.world.sleep(A_WHILE).await;
+            assert!(members().await.contains(&CARRIER));
+            let removal = laptop.change_network(&name, |old| Some(&old? - &[CARRIER].into()));
+            removal.await.unwrap();
+            is_deaf.store(false, Relaxed);
+        };
+        let (added, ()) = futures::join!(adding, removing);
+        assert_eq!(members().await, [INVITEE]);
+        assert_eq!(added, Err(NetworkError::Overtaken));
     });
 }
