@@ -446,10 +446,10 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
   });
 
   test("neither a file nor the form replaces a load unasked", async (context) => {
-    const { see, ask, upload, offerFile, answer, enter, button, picture } = await shipper(context);
+    const { see, ask, offerFile, answer, enter, button, picture } = await shipper(context);
     const origins = async () => (await ask("loads")).loads.map((it) => it.parameters.origin);
     await offerFile([POSTINGS, postingRow(1, "Tulsa"), postingRow(2)]);
-    await see("dialog", "1 of its rows would replace a load that is live");
+    await see("dialog", /Replace loads that are live.*Line 2: load 1 is live with other details/);
     await picture("replace");
     await answer("Go back");
     await enter("#posting-form", { ...LOAD, ...TERMS, origin: "Waco", reference: 1 });
@@ -457,7 +457,9 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await see("dialog", "Replace what you have posted");
     await answer("Go back");
     assert.deepEqual(await origins(), ["Dallas, TX"]);
-    await upload([POSTINGS, postingRow(1, "Tulsa"), postingRow(2)]);
+    await offerFile([POSTINGS, postingRow(1, "Tulsa"), postingRow(2)]);
+    await answer("Replace them");
+    await answer("Send the file");
     await see("#posting h2", "2 loads");
     assert.deepEqual(await origins(), ["Dallas", "Tulsa"]);
   });

@@ -82,6 +82,22 @@ describe("a shipper's loads", { concurrency: 2 }, () => {
     assert.equal(await countAwards(), 1);
   });
 
+  test("a file that is sent again keeps its deadline, and undoes no later change", async (context) => {
+    const { ask, see, answer, upload, offerFile, repeatUntil } = await shipper(context);
+    const file = [COLUMNS, rowOf("PO-1"), rowOf("PO-2")];
+    await repeatUntil.last().fill(UNTIL);
+    await upload(file);
+    await see("#posting .outcome", "with 2 new loads");
+    assert.equal(await repeatUntil.last().inputValue(), UNTIL);
+    await ask("loads/PO-2/terms", "PUT", { terms: { ...TERMS, reserve: "1100" } });
+    await offerFile(file);
+    await see("dialog", /Replace loads that are live.*not been sent yet.Line 3: load PO-2/);
+    await answer("Go back");
+    await see("#posting .outcome", "Nothing was sent.");
+    const { inputs, span } = await ask("loads/PO-2?inputs=true");
+    assert.deepEqual([inputs.terms.reserve, Boolean(span.expires)], ["1100.00", true]);
+  });
+
   test("a cancelled load is posted again on a question, and once that is won, only on a graver one", async (context) => {
     const { ask, see, button, answer, open, cheapCarrier } = await shipper(context);
     const win = await cheapCarrier();

@@ -4,7 +4,7 @@
 
 import { call } from "./api.js";
 import { offerNetworks } from "./network-choice.js";
-import { count, fill, make, sentence } from "./parts.js";
+import { count, fill, make, sentence, withCode } from "./parts.js";
 import { ask } from "./questions.js";
 import { card } from "./rule.js";
 import { outcomeBox, send } from "./sending.js";
@@ -158,7 +158,8 @@ export class Networks {
     /** @type {NetworkSummary | undefined} */
     const changed = await send({ what: `Your change to ${name}`, outcome: this.#outcome, method: "POST", path, body });
     if (!changed) return;
-    fill(this.#outcome, make("p.good", `${changed.name} has ${count(changed.size, "carrier")} from the next round on.`));
+    const notes = changed.notes?.map((it) => make("p.wait", withCode(sentence(it))));
+    fill(this.#outcome, make("p.good", `${changed.name} has ${count(changed.size, "carrier")} from the next round on.`), notes);
     this.#choose(changed.name);
   }
 

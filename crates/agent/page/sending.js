@@ -20,6 +20,7 @@ export const WRONG_VALUE = 422;
  * @property {Record<string, string | number | boolean>} [query]
  * @property {string | File} [body] JSON, or a spreadsheet.
  * @property {(problem: Problem) => Promise<Value> | null} [recover] Takes over the refusals that its caller can answer.
+ * @property {(flags: string[]) => void} [onConfirm] Hears which of the agent's doubts the user has answered.
  */
 
 /**
@@ -66,12 +67,13 @@ export async function send(change) {
  * @param {string[]} flags
  */
 async function confirm(change, problem, flags) {
-  const [question, yes] = flags.includes("revive")
-    ? ["You have cancelled this. Bring it back?", "Bring it back"]
-    : ["Is this what you mean?", "Send it anyway"];
+  let [question, yes] = ["Is this what you mean?", "Send it anyway"];
+  if (flags.includes("replace")) [question, yes] = ["Replace loads that are live?", "Replace them"];
+  if (flags.includes("revive")) [question, yes] = ["You have cancelled this. Bring it back?", "Bring it back"];
   const doubts = problem.rows?.length ? complaints(change, problem) : withCode(sentence(problem.error));
   if (await ask(question, [make("b", `${change.what} has not been sent yet.`), doubts], yes)) {
     const given = Object.fromEntries(flags.map((flag) => [flag, true]));
+    change.onConfirm?.(flags);
     return send({ ...change, query: { ...change.query, ...given } });
   }
   fill(change.outcome, make("p.wait", "Nothing was sent."));

@@ -95,6 +95,7 @@ export interface Account {
 export interface NetworkSummary {
   name: string;
   size: number;
+  notes?: string[];
 }
 
 export interface DirectoryEntry {

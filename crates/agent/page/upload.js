@@ -52,7 +52,7 @@ export class Upload {
       this.#submit();
     };
     this.#span = options.noun === "load" ? new SpanFields(() => this.#label()) : null;
-    this.#network = this.#span && new NetworkChoice("all carriers, unless a row says otherwise");
+    this.#network = this.#span && new NetworkChoice("the row's network, its last one, or else all", "all carriers, unless the row names a network");
     const href = `data:text/csv;charset=utf-8,${encodeURIComponent(template)}`;
     const link = make("a", { href, download: fileName }, "Download an empty one");
     const words = make("div", make("h2", heading), make("p.faint", advice, " ", link, "."));
@@ -99,25 +99,24 @@ export class Upload {
     // A browser will not send a file that was mended after it was chosen.
     this.#file.value = "";
     const outcome = this.#outcome;
-    const network = this.#network?.value;
-    const span = this.#span && { ...this.#span.query, ...(network && { network }) };
+    const span = this.#span && { ...this.#span.query, ...this.#network?.query };
     const path = pathOf(round);
     const what = span ? "Your upload of loads" : `Your upload to round ${round}`;
     const change = { what, outcome, method: "POST", path, body: file };
-    // What the agent doubts is asked about after the preview.
-    const reading = await send({ ...change, query: span ? { ...span, unusual: true, replace: true, dry_run: true } : { revive: true, dry_run: true } });
+    // Only the user, who is shown the rows that differ, has a file replace a live load.
+    let replace = false;
+    const onConfirm = (/** @type {string[]} */ flags) => (replace ||= flags.includes("replace"));
+    // What else the agent doubts is asked about after the preview.
+    const reading = await send({ ...change, onConfirm, query: span ? { ...span, unusual: true, dry_run: true } : { revive: true, dry_run: true } });
     if (!reading) return;
     if (!span && round !== this.#round) return fill(outcome, make("p.wait", `${file.name} was not sent before the close.`));
     const review = this.#options.review(reading.rows);
     if (!(await this.#confirm(round, review, reading))) return fill(outcome, make("p.wait", "Nothing was sent."));
     const given = review.revived?.length ? { revive: true } : null;
-    // The preview has said so.
-    const replace = (reading.notes ?? []).some((/** @type {string} */ note) => note.includes("would replace"));
     const sent = await send({ ...change, query: span ? { ...span, replace } : { wait_ms: 0, ...given } });
     if (!sent) return;
     const rows = reading.rows.length;
     if (!span) return fill(outcome, `${count(rows, noun)} signed for round ${round}. The table shows what is saved.`);
-    this.#span?.show(null);
     const named = `${sent.ended.slice(0, SAMPLES_SHOWN).join(", ")}${sent.ended.length > SAMPLES_SHOWN ? " and more" : ""}`;
     const ended = sent.ended.length > 0 && make("p.wait", `It passed over ${count(sent.ended.length, "load")} that had ended: ${named}.`);
     const words = `${show(sent.saved)} of ${count(sent.postings, "row")} saved, with ${count(sent.new, "new load")}.`;
