@@ -45,9 +45,14 @@ test("a network and a suspension on the board", { timeout: 4 * PATIENCE_MS }, as
   await mill.button("Find").click();
   await mill.button(`Add ${COMPANY}`).click();
   await mill.see("#found", "In this network");
-  const file = { name: "carriers.csv", mimeType: "text/csv", buffer: Buffer.from("carrier_number\nMC 2\n") };
-  await mill.page.setInputFiles("#networks input[type=file]", file);
-  await mill.button("Add the file").click();
+  const addFile = async (text) => {
+    await mill.page.setInputFiles("#networks input[type=file]", { name: "carriers.csv", mimeType: "text/csv", buffer: Buffer.from(text) });
+    await mill.button("Add the file").click();
+  };
+  await addFile("carrier_number,Status\nMC 2,Do Not Use\n");
+  await mill.see("#networks .outcome", /Line 2: .*Status says Do Not Use/);
+  await addFile("Company,carrier_number\nRival,MC 2\n");
+  await mill.see("#networks .outcome", "Passed over the column Company");
   await mill.see("#members", "Rival");
   await mill.picture("networks");
   await mill.button("Remove Rival").click();
@@ -65,6 +70,22 @@ test("a network and a suspension on the board", { timeout: 4 * PATIENCE_MS }, as
     await mill.see("#posting .outcome", `Load ${reference} is saved`);
   }
   await mill.see("#posting tbody tr", /only core\/<b>.*Secret/);
+
+  // The preview says who would see each load, and a private one is opened to all only by a choice in the menu.
+  const columns = "reference,origin,destination,distance,pickup,equipment,weight,terms.reserve,terms.max_transit";
+  const rowOf = (reference) => `${reference},Reno,Boise,420,2099-01-01,Van,900,1500,24`;
+  await mill.offerFile([`${columns},offer to`, `${rowOf(8)},core/<b>`]);
+  await mill.see("#posting .outcome", /Line 2: .*who is to see the load/);
+  const file = [`${columns},network`, `${rowOf(1)},`, `${rowOf(8)},core/<b>`, `${rowOf(9)},`];
+  const preview = async (words) => {
+    await mill.offerFile(file);
+    await mill.answer("Replace them");
+    await mill.see("dialog", words);
+    await mill.answer("Go back");
+  };
+  await preview(/offers 2 loads to only core\/<b>.*offers 1 load to all carriers.*Load 1, only core/);
+  await mill.page.getByLabel("offer to").last().selectOption({ label: "all carriers, unless the row names a network" });
+  await preview(/offers 2 loads to all carriers.*Load 1: .*Load 8, only core/);
   await admin("close freight");
 
   const rival = await visit("rival");

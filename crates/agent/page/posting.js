@@ -109,7 +109,7 @@ export class Posting {
 
   /**
    * What the user should know of a file's rows before they are sent.
-   * @param {(api.LoadContent & {row: number, reference: string})[]} rows
+   * @param {(api.LoadContent & {row: number, reference: string, network: string | null})[]} rows
    */
   #review(rows) {
     const posts = rows.filter((it) => it.parameters);
@@ -122,16 +122,22 @@ export class Posting {
         ...doubtsOfRows(this.#program, input, priced(posts, input), priced(this.#samples, input)),
       ];
     });
+    // Under a rule without networks there is nothing to say.
+    const audiences = this.#program.has_networks ? Map.groupBy(posts, (it) => audience(it.network)) : [];
+    const offers = [...audiences].map(([whom, loads]) => `It offers ${count(loads.length, "load")} to ${whom}.`);
     return {
       samples: posts,
       describe: (/** @type {typeof posts[0]} */ it) => [
-        `Load ${it.reference}: ${brief(it.parameters, this.#program.posted_parameters)}`,
+        `Load ${it.reference}${it.network ? `, ${audience(it.network)}` : ""}: ${brief(it.parameters, this.#program.posted_parameters)}`,
         this.#inputs.map(({ name, schema }) => show(withUnits(it.inputs[name], schema))).join(" · "),
       ],
-      warnings: [cancelled > 0 && `It cancels ${count(cancelled, "load")}.`, ...ofInputs],
+      warnings: [cancelled > 0 && `It cancels ${count(cancelled, "load")}.`, ...offers, ...ofInputs],
     };
   }
 }
+
+/** @param {string | null} network */
+const audience = (network) => (network ? `only ${network}` : "all carriers");
 
 /**
  * The loads that give an input, each with its value.
