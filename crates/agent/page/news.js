@@ -8,6 +8,8 @@ import { prefer, preferences, recall, remember } from "./preferences.js";
 
 // A device that joins after years need not read them all to say that there is much.
 const EVENTS_MAX = 5_000;
+// The agent tells it as `posting.refused`.
+const LATE_CHANGE = "change.late";
 const LOADS_NAMED = 3;
 
 /**
@@ -20,6 +22,7 @@ const KINDS = {
   "award.unknown": ["bad", "offer", " whose outcome the exchange has lost"],
   "load.expired": ["wait", "load", " expired unsold"],
   "posting.refused": ["bad", "posting", " refused"],
+  [LATE_CHANGE]: ["wait", "change", " came after the award, which stands"],
   "load.unknown": ["bad", "load", " whose end is not known"],
 };
 
@@ -56,7 +59,11 @@ export class News {
   }
 
   #draw() {
-    const byType = Map.groupBy(this.#events, (it) => it.type);
+    const awarded = new Set(this.#events.flatMap(({ type, data }) => (type === "award.made" && data.reference) || []));
+    // That freight has a truck, so nothing must suggest posting it again.
+    const byType = Map.groupBy(this.#events, ({ type, data }) =>
+      type === "posting.refused" && awarded.has(data.reference) && data.reason?.includes("had just ended") ? LATE_CHANGE : type,
+    );
     const lines = Object.keys(KINDS).map((type) => describe(type, byType.get(type) ?? []));
     fill(this.#lines, make("strong", "New for you"), lines, this.#isCutShort && make("div.faint", "… and more."));
     this.#element.hidden = this.#events.length === 0;

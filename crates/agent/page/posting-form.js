@@ -248,7 +248,7 @@ export class PostingForm {
   /**
    * What the query needs to post under a reference, or null if nothing is to be sent.
    * @param {string} reference
-   * @returns {Promise<{again?: number} | null>}
+   * @returns {Promise<{again?: number, replace?: boolean} | null>}
    */
   async #checkReference(reference) {
     let last;
@@ -270,7 +270,7 @@ export class PostingForm {
     const details = `Load ${reference}: ${brief(last.parameters, this.#program.posted_parameters)}`;
     if (!(await ask(question[0], [details], question[1]))) return this.#goBack();
     // The id names this very load, so the answer does not cover a later award.
-    return isLive(last) ? {} : { again: last.id ?? 0 };
+    return isLive(last) ? { replace: true } : { again: last.id ?? 0 };
   }
 
   #goBack() {
@@ -314,6 +314,11 @@ export class PostingForm {
     if (!(await this.#checkTerms(content))) return;
     const consent = isNew ? await this.#checkReference(reference) : {};
     if (!consent) return;
+    // A change keeps the rounds that it leaves out, while an empty box means the next round, and one run.
+    if ((!isNew || consent.replace) && this.#round !== null) {
+      span.first_round ??= this.#round;
+      if (!span.expires) span.last_round ??= span.first_round;
+    }
     const path = pathOfLoad(reference);
     const request = isAmending
       ? { path: `${path}/terms`, body: stringify(content.inputs) }

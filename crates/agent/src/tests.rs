@@ -8,6 +8,7 @@ mod exchange;
 mod folder;
 mod groups;
 mod joining;
+mod load_orders;
 mod loads;
 mod readers;
 mod signing;

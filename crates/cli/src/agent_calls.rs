@@ -201,7 +201,9 @@ impl std::error::Error for Refusal {}
 
 fn in_a_commands_words(text: &str) -> String {
     let text = text.replace("Idempotency-Key", "request name");
+    let text = text.replace("`replace=true`", "`--replace`");
     text.replace("`again=", "`--again ")
+        .replace("`again`", "`--again`")
 }
 
 pub fn items(list: &Value) -> impl Iterator<Item = &Value> {

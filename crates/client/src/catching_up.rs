@@ -2,10 +2,10 @@
 
 use crate::{
     Client, Error,
-    bidding::{Call, Patience},
+    bidding::{Basis, Call, Patience},
     own_sheets::has_opened,
 };
-use bulkhead_primitives::Shard;
+use bulkhead_primitives::{Shard, Window};
 use futures::future::join_all;
 use std::collections::BTreeSet;
 
@@ -14,6 +14,35 @@ impl Client {
     pub(crate) async fn recover_round(&self, round: u64, patience: Patience) {
         let recover = |shard: Shard| self.0.driver.call(Call::Recover(shard.window, patience));
         join_all(self.shards_of_round(round).map(recover)).await;
+    }
+
+    /// Reserves versions in the window, and then takes back the party's sheets there. So what is planned after this call
+    /// knows of all that it can outrank. It asks no operator if it has done both before, and knows of no later range.
+    pub async fn basis(&self, window: Window) -> Result<Basis, Error> {
+        // This waits for the round to open.
+        self.listing(window.round, &[]).await;
+        self.0.driver.call(Call::Range(window)).await?;
+        self.0.driver.call(Call::Read(window)).await?;
+        Ok(Basis {
+            needs_reading: true,
+            ..self.basis_at_hand(window).await?
+        })
+    }
+
+    /// What this folder has now, which is all that a person can have seen. It waits for no operator.
+    pub async fn basis_at_hand(&self, window: Window) -> Result<Basis, Error> {
+        let seen = self.0.driver.look(move |it| it.taken_back(window)).await?;
+        Ok(Basis {
+            window,
+            seen,
+            needs_reading: false,
+        })
+    }
+
+    /// A clone that answers [`Error::Stale`] rather than sign over a sheet that the basis has not seen.
+    #[must_use]
+    pub fn on(&self, basis: Option<Basis>) -> Self {
+        Self(self.0.clone(), self.1, self.2.clone(), basis)
     }
 
     /// As [`Self::catch_up`], but it asks only if there is a sign of another process, and waits no longer than a bid would.

@@ -520,6 +520,7 @@ impl Driver {
             Ok(outcome) => Ok(self.tickets(outcome.orders_by_sheet, outcome.is_repeat)),
             Err(Rejection::Orders(complaints)) => Err(Error::Orders(complaints)),
             Err(Rejection::NameTaken) => Err(Error::NameTaken),
+            Err(Rejection::Stale) => Err(Error::Stale),
         };
         caller.returned.send(returned).ok();
     }

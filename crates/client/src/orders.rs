@@ -64,7 +64,7 @@ impl Client {
     #[must_use]
     pub fn for_request(&self) -> Self {
         let first_call = self.1.unwrap_or_else(|| self.0.driver.next_call());
-        Self(self.0.clone(), Some(first_call), self.2.clone())
+        Self(self.0.clone(), Some(first_call), self.2.clone(), self.3)
     }
 
     /// Fetches what it takes to bid in these auctions, so that a later [`Self::submit`] need not.
@@ -211,9 +211,20 @@ impl Client {
         window: Window,
         orders: Vec<Order>,
     ) -> Result<Content, Error> {
+        let chooses = orders.iter().any(|order| order.version.is_none());
+        let (keys, drafts) = self.draft_bids(window, orders, chooses).await?;
+        Ok(Content::Bids(keys, drafts))
+    }
+
+    /// `chooses` is as for [`Self::window_keys`].
+    pub(crate) async fn draft_bids(
+        &self,
+        window: Window,
+        orders: Vec<Order>,
+        chooses: bool,
+    ) -> Result<(WindowKeys, Vec<BidDraft>), Error> {
         let listing = self.listing_for(window.round, &orders);
         let (epoch, listing) = self.unless_key_replaced(listing).await?;
-        let chooses = orders.iter().any(|order| order.version.is_none());
         let keys = self.window_keys(window, epoch, chooses).await?;
         let client = self.clone();
         let setting = Arc::new(Setting {
@@ -222,8 +233,7 @@ impl Client {
             listing,
         });
         // This is most of the work, so it is done here, where calls can overlap.
-        let drafts = setting.draft_all(orders).await?;
-        Ok(Content::Bids(keys, drafts))
+        Ok((keys, setting.draft_all(orders).await?))
     }
 
     /// If the pad keys must be fetched, and we are to choose versions, a range is reserved meanwhile.
@@ -262,7 +272,11 @@ impl Client {
         naming: Option<Naming>,
         content: Content,
     ) -> Result<Vec<Ticket>, Error> {
-        let submission = self.submission(window, naming, content);
+        self.send(self.submission(window, naming, content)).await
+    }
+
+    pub(crate) async fn send(&self, submission: Submission) -> Result<Vec<Ticket>, Error> {
+        let window = submission.window;
         let mut tickets = self
             .0
             .driver
@@ -284,6 +298,8 @@ impl Client {
             ceiling: self.ceiling(window.round),
             strict_quota: self.strict_quota(window.round),
             naming,
+            lasting_name: None,
+            basis: self.3,
             mark: naming.map(|it| NameMark::new(it, &self.0.key)),
             first_call: self.1,
             kept_serials: None,

@@ -3,10 +3,9 @@
 //! Each is a row of a sheet, with the load's terms. So it is synced, sent, saved and recovered as a bid is.
 
 use crate::{
-    Client, Error, Fate, NetworkError, Progress, RequestName, Ticket,
-    bidding::{Content, Naming, PostDraft, Value},
+    Asked, Client, Error, Fate, NetworkError, Order, Progress, RequestName, Ticket,
+    bidding::{ChangeDraft, Content, PostDraft, Submission, Value},
     orders::{all_or_complaints, check_given_versions},
-    sheet::Subject,
 };
 use bulkhead_engine::Participant;
 use bulkhead_primitives::{Time, Window};
@@ -18,6 +17,7 @@ use bulkhead_protocol::{
     sheet::Refusal,
 };
 use rand::RngExt;
+use serde::Serialize;
 use serde_json::Value as Json;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -25,7 +25,7 @@ use std::{collections::BTreeMap, time::Duration};
 const DEFAULT_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A load of the party's own, in place of any that has its reference, or the cancellation of that one.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct Post {
     /// The party's own name for the load.
     pub reference: Reference,
@@ -39,7 +39,7 @@ pub struct Post {
 }
 
 /// What a [`Post`] asks for. With neither a last round nor an expiry, it has one run.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize)]
 pub struct NewLoad {
     /// All the words of the auction's parameters, with the party's own.
     pub parameters: Vec<u64>,
@@ -86,14 +86,37 @@ impl Post {
     }
 }
 
+/// All that one request says of one load: a row for its later runs, and bids for the run that is open.
+///
+/// The bids share the row's sheet, and so its fate. But withdrawals and cancellations go apart, so that no quota refuses them.
+#[derive(Clone)]
+pub struct LoadChange {
+    /// The load, if it is the party's own. A [basis](Client::on) must have seen all its rows.
+    pub reference: Option<Reference>,
+    /// The row.
+    pub post: Option<Post>,
+    /// No two of a request may have one slot. The client chooses their versions.
+    pub bids: Vec<Order>,
+}
+
+impl From<Post> for LoadChange {
+    fn from(post: Post) -> Self {
+        Self {
+            reference: Some(post.reference.clone()),
+            post: Some(post),
+            bids: Vec::new(),
+        }
+    }
+}
+
 /// What holds for all the posts of one request.
 #[derive(Clone, Copy, Default)]
 pub struct PostOptions {
     /// The [round](crate::LoadUpdate::round) up to which the caller has read the party's news, and
     /// still wants these loads. The ledger refuses one whose reference may have ended since.
     pub seen: u64,
-    /// If this folder has signed a request of this name in the last few rounds, or another has in the
-    /// open window, nothing is signed and the tickets are that one's.
+    /// A [repeat](Client::earlier_request) signs nothing, and has the first request's tickets. One of another folder's is
+    /// known in the open window.
     pub name: Option<RequestName>,
 }
 
@@ -162,16 +185,25 @@ impl Client {
         }
     }
 
-    /// Fails as [`Self::post`] would for a bad post or a full quota, by the calendar that is known. It signs nothing.
-    pub async fn check_posts(&self, posts: &[Post], seen: u64) -> Result<(), Error> {
+    /// Fails as [`Self::change_loads`] would for a bad post or a full quota, by the calendar that is known. It signs nothing.
+    pub async fn check_changes(&self, changes: &[LoadChange], seen: u64) -> Result<(), Error> {
         let calendar = self.known_calendar().ok_or(Error::Unanswered)?;
-        let check = |post: &Post| self.draft_post(&calendar, post.clone(), seen).map(drop);
-        all_or_complaints(posts.iter().map(check))?;
+        let check = |change: &LoadChange| match change.post.clone() {
+            Some(post) => self.draft_post(&calendar, post, seen).map(drop),
+            None => Ok(()),
+        };
+        all_or_complaints(changes.iter().map(check))?;
         let (quota, room) = self.room_to_post(calendar.open).await?;
-        let mut offers = (0..posts.len()).filter(|it| posts[*it].load.is_some());
-        // Cancellations go whatever becomes of the loads beside them.
-        let only_posts = posts.iter().all(|it| it.load.is_some());
-        match offers.nth(room).filter(|_| only_posts) {
+        let offers = |change: &LoadChange| change.post.as_ref().map(|it| it.load.is_some());
+        let mut offering = (0..changes.len()).filter(|it| offers(&changes[*it]) == Some(true));
+        // Cancellations and withdrawals go whatever becomes of the loads beside them.
+        let withdraws = |it: &LoadChange| {
+            offers(it) == Some(false) || it.bids.iter().any(|bid| bid.value.is_none())
+        };
+        match offering
+            .nth(room)
+            .filter(|_| !changes.iter().any(withdraws))
+        {
             Some(first) => {
                 let reason = format!(
                     "the quota has no room from here on: {}",
@@ -208,45 +240,76 @@ impl Client {
             calendar = self.unless_key_replaced(next).await?;
         }
         let window = calendar.open;
-        if let Some(name) = options.name
-            && let Some(first) = self.earlier_post(window, name, &posts).await?
+        let asked = options.name.map(|name| {
+            let references = posts.iter().map(|it| (&it.reference, it.load.is_none()));
+            let contents = serde_json::json!(posts).to_string();
+            Asked::of_loads(name, None, references, &contents)
+        });
+        if let Some(asked) = &asked
+            && let Some(first) = self.earlier_request(window, asked).await?
         {
             return Ok(first);
         }
-
-        let naming = options.name.map(|name| naming_of(window, name, &posts));
-        let drafts = posts.into_iter();
-        let drafts = drafts.map(|post| self.draft_post(&calendar, post, options.seen));
-        let drafts = all_or_complaints(drafts)?;
-        let (epoch, _) = self.listing(window.round, &[]).await;
-        let chooses = drafts.iter().any(|post| post.version.is_none());
-        let keys = self.window_keys(window, epoch, chooses).await?;
-        let content = Content::Loads(keys, drafts);
-        let tickets = client.sign_and_send(window, naming, content).await?;
+        let changes = posts.into_iter().map(LoadChange::from).collect();
+        let signing = client.sign_changes(&calendar, changes, options.seen, asked.as_ref());
+        let tickets = signing.await?;
         Ok(Posted { window, tickets })
     }
 
-    /// The request that had this name on this folder, if this is a repeat.
-    pub async fn earlier_post(
+    /// Signs what was planned for the open window, or answers [`Error::Stale`] if that has closed. If any change is bad, none is
+    /// sent. `seen` is as in [`PostOptions`].
+    pub async fn change_loads(
         &self,
-        open: Window,
-        name: RequestName,
-        posts: &[Post],
-    ) -> Result<Option<Posted>, Error> {
-        for round in open.round.saturating_sub(NEWS_ROUNDS)..=open.round {
-            let naming = naming_of(Window { round, ..open }, name, posts);
-            let Some(tickets) = self.repeat(round, Some(naming)).await? else {
-                continue;
-            };
-            let sheets = self.sheets(round).await?;
-            let is_ours = |it: &&Progress| tickets.iter().any(|ticket| ticket.sheet == it.sheet.id);
-            let window = sheets
-                .iter()
-                .find(is_ours)
-                .map_or(open, |it| it.sheet.window());
-            return Ok(Some(Posted { window, tickets }));
+        window: Window,
+        changes: Vec<LoadChange>,
+        seen: u64,
+        asked: Option<&Asked>,
+    ) -> Result<Vec<Ticket>, Error> {
+        check_given_versions(changes.iter().map(|it| it.post.as_ref()?.version))?;
+        let calendar = self.known_calendar().filter(|it| it.open == window);
+        let calendar = calendar.ok_or(Error::Stale)?;
+        let client = self.for_request();
+        client.sign_changes(&calendar, changes, seen, asked).await
+    }
+
+    async fn sign_changes(
+        &self,
+        calendar: &Calendar,
+        changes: Vec<LoadChange>,
+        seen: u64,
+        asked: Option<&Asked>,
+    ) -> Result<Vec<Ticket>, Error> {
+        let window = calendar.open;
+        let mut orders = Vec::new();
+        let mut change_of_order = Vec::new();
+        let draft = |(index, change): (usize, LoadChange)| {
+            change_of_order.extend(change.bids.iter().map(|_| index));
+            orders.extend(change.bids);
+            let post = change.post.map(|it| self.draft_post(calendar, it, seen));
+            Ok(ChangeDraft {
+                reference: change.reference,
+                post: post.transpose()?,
+                bids: Vec::new(),
+            })
+        };
+        let mut drafts = all_or_complaints(changes.into_iter().enumerate().map(draft))?;
+        let chooses = !orders.is_empty() || drafts.iter().any(ChangeDraft::chooses);
+        let (keys, bids) = match self.draft_bids(window, orders, chooses).await {
+            Err(Error::Orders(wrong)) => {
+                let by_change = |(order, flaw): (usize, _)| (change_of_order[order], flaw);
+                return Err(Error::Orders(wrong.into_iter().map(by_change).collect()));
+            }
+            outcome => outcome?,
+        };
+        for (index, bid) in change_of_order.into_iter().zip(bids) {
+            drafts[index].bids.push(bid);
         }
-        Ok(None)
+        let naming = asked.map(|it| it.naming(window));
+        self.send(Submission {
+            lasting_name: asked.map(Asked::lasting_name),
+            ..self.submission(window, naming, Content::Loads(keys, drafts))
+        })
+        .await
     }
 
     fn draft_post(&self, calendar: &Calendar, post: Post, seen: u64) -> Result<PostDraft, String> {
@@ -425,11 +488,4 @@ fn check_not_retired(calendar: &Calendar, round: u64) -> Result<(), String> {
         Some(last) => Err(format!("the rule is retired, and round {last} is its last")),
         None => Ok(()),
     }
-}
-
-/// It is the same in every window of a round.
-fn naming_of(window: Window, name: RequestName, posts: &[Post]) -> Naming {
-    let subjects = posts.iter();
-    let subjects = subjects.map(|post| (Subject::load(&post.reference), post.load.is_none()));
-    Naming::new(name, Window { stage: 0, ..window }, subjects)
 }

@@ -1,6 +1,9 @@
 //! Staying ready to bid, round after round. Every bidder that runs for long does it this way.
 
-use crate::{Client, bidding::Patience};
+use crate::{
+    Client,
+    bidding::{Call, Patience},
+};
 use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest},
@@ -63,14 +66,29 @@ impl Client {
     /// The other steps.
     pub async fn stay_ready_after(&self, mut prepared: Window) -> Infallible {
         loop {
-            let mut calendar = self.calendar_to_prepare_by().await;
-            while calendar.open == prepared {
-                calendar = self.calendar_after(&calendar).await;
-            }
-            self.0.host.sleep(self.delay(&calendar)).await;
-            self.until_awake().await;
-            prepared = self.prepare_by(&self.calendar_to_prepare_by().await).await;
+            prepared = self.prepare_after(prepared).await;
         }
+    }
+
+    /// As [`Self::stay_ready`], and a [basis](Self::basis) needs no operator either. That takes one more question in each window.
+    pub async fn stay_ready_to_plan(&self) -> Infallible {
+        let mut prepared = self.prepare_now().await;
+        loop {
+            if self.has_reserved(prepared) {
+                self.0.driver.call(Call::Read(prepared)).await.ok();
+            }
+            prepared = self.prepare_after(prepared).await;
+        }
+    }
+
+    async fn prepare_after(&self, prepared: Window) -> Window {
+        let mut calendar = self.calendar_to_prepare_by().await;
+        while calendar.open == prepared {
+            calendar = self.calendar_after(&calendar).await;
+        }
+        self.0.host.sleep(self.delay(&calendar)).await;
+        self.until_awake().await;
+        self.prepare_by(&self.calendar_to_prepare_by().await).await
     }
 
     /// In short rounds the operators have pushed one a moment ago.

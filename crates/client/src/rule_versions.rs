@@ -105,7 +105,7 @@ impl Client {
 
     async fn looking_at(&self, rule: Arc<Rule>) -> Result<Self, Error> {
         let loaded = rule.load(&self.0.host, None).await?;
-        Ok(Self(self.0.clone(), self.1, loaded))
+        Ok(Self(self.0.clone(), self.1, loaded, self.3))
     }
 
     /// This waits for the round to open.

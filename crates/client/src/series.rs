@@ -1,11 +1,12 @@
 //! Replacing many of the party's sheets at once: rules RP1 to RP5 of `docs/protocol/inputs.md`.
 
 use crate::{
-    Client, Error, Fate, Order, Progress, Ticket,
-    bidding::{Call, Content, Notice, Submission},
+    Client, Error, Fate, Order, Progress, RequestName, Ticket,
+    bidding::{Call, Content, Naming, Notice, Submission},
     orders::check_given_versions,
+    sheet::Subject,
 };
-use bulkhead_primitives::{Digest, Window};
+use bulkhead_primitives::{Digest, Shard, Window};
 use bulkhead_protocol::{
     series::{Ranked, Replacement, TOMBSTONES_MAX, Tombstone},
     sheet::{Header, Refusal},
@@ -18,6 +19,15 @@ pub struct Counted {
     /// The party's sheets of the round, without the standing bids that the next plan will replace.
     pub sheets: Vec<Progress>,
     window: Window,
+}
+
+/// A name holds for a round, so each later stage has one of its own.
+fn naming_of_floor(name: RequestName, window: Window) -> Naming {
+    let name = match window.stage {
+        0 => name,
+        stage => name.with(&stage),
+    };
+    Naming::new(name, window, [(Subject::Floor, true)].into_iter())
 }
 
 fn header_of(progress: &Progress) -> &Header {
@@ -68,12 +78,34 @@ impl Client {
     /// Withdraws every bid that the party has made in the round's open windows, from any folder, whether or not this
     /// one knows of it. Loads stay. It needs no quota.
     pub async fn withdraw_all(&self, round: u64) -> Result<Vec<Ticket>, Error> {
+        self.withdraw_all_named(round, None).await
+    }
+
+    /// The same, but a repeat signs nothing in a window where the first request has. It has that one's tickets, also
+    /// after the close.
+    pub async fn withdraw_all_named(
+        &self,
+        round: u64,
+        name: Option<RequestName>,
+    ) -> Result<Vec<Ticket>, Error> {
         let client = self.for_request();
+        let open = self.open_windows(round).await;
         let mut tickets = Vec::new();
-        for window in self.open_windows(round).await {
-            tickets.push(client.give_notice(window, Notice::Floor).await?);
+        for Shard { window, .. } in Vec::from_iter(self.shards_of_round(round)) {
+            let naming = name.map(|it| naming_of_floor(it, window));
+            if let Some(first) = self.repeat(round, naming).await? {
+                tickets.extend(first);
+            } else if open.contains(&window) {
+                tickets.push(client.give_notice(window, Notice::Floor, naming).await?);
+            }
         }
         Ok(tickets)
+    }
+
+    /// Whether this folder has signed the last window's part of such a request.
+    pub async fn has_withdrawn_all(&self, last: Window, name: RequestName) -> Result<bool, Error> {
+        let naming = naming_of_floor(name, last);
+        Ok(self.repeat(last.round, Some(naming)).await?.is_some())
     }
 
     /// Has nothing count that the party's former keys have signed in the open windows, whoever held them. Once that is
@@ -83,7 +115,7 @@ impl Client {
         let mut tickets = Vec::new();
         for round in open.round..self.first_round_of_key() {
             for window in self.open_windows(round).await {
-                tickets.push(self.give_notice(window, Notice::Disowning).await?);
+                tickets.push(self.give_notice(window, Notice::Disowning, None).await?);
             }
         }
         Ok(tickets)
@@ -109,7 +141,7 @@ impl Client {
         let mut tickets = Vec::new();
         for some in tombstones.chunks(TOMBSTONES_MAX) {
             let notice = Notice::Tombstones(some.to_vec());
-            tickets.push(self.give_notice(window, notice).await?);
+            tickets.push(self.give_notice(window, notice, None).await?);
         }
         Ok(tickets)
     }
@@ -123,7 +155,12 @@ impl Client {
         series.flat_map(|it| it.tombstones.clone()).collect()
     }
 
-    async fn give_notice(&self, window: Window, notice: Notice) -> Result<Ticket, Error> {
+    async fn give_notice(
+        &self,
+        window: Window,
+        notice: Notice,
+        naming: Option<Naming>,
+    ) -> Result<Ticket, Error> {
         let listing = self.listing(window.round, &[]);
         let (epoch, _) = self.unless_key_replaced(listing).await?;
         if self.is_key_replaced() {
@@ -132,7 +169,7 @@ impl Client {
         let content = Content::Notice(epoch, notice);
         // A notice has no input, so it needs no acceptance of the round's version.
         let client = self.under(window.round).await?;
-        let mut tickets = client.sign_and_send(window, None, content).await?;
+        let mut tickets = client.sign_and_send(window, naming, content).await?;
         tickets.pop().ok_or(Error::Stopped)
     }
 
@@ -189,6 +226,13 @@ impl Client {
                 sheet.is_replaced = replacement.covers(&ranked) || replacement.disowns(&ranked);
             }
         }
+    }
+
+    /// Whether a later key has disowned this one of a round's sheets.
+    pub fn is_disowned(&self, sheet: &Progress, of_round: &[Progress]) -> bool {
+        let shard = header_of(sheet).shard;
+        let saved = (of_round.iter()).filter(|it| header_of(it).shard == shard && has_receipts(it));
+        self.replacement_by(saved).disowns(&self.ranked(sheet))
     }
 
     fn replacement_by<'a>(&self, sheets: impl Iterator<Item = &'a Progress>) -> Replacement {

@@ -12,7 +12,7 @@ use crate::{
         sending::{BidRequest, Upload},
     },
     model::{
-        bids::{Bid, Sent},
+        bids::Bid,
         orders::{self, NewBid},
         problem::Problem,
         program::Auction,
@@ -154,10 +154,11 @@ pub async fn send(
         let rows = bidder.read_back(request).await?;
         return Ok(Json(ReadBack { rows, notes }).into_response());
     }
-    let sent = bidder
+    let mut sent = bidder
         .send(arrival, request, patience(options.wait_ms))
         .await?;
-    Ok((status_of(&sent)?, Json(Sent { notes, ..sent })).into_response())
+    sent.notes.extend(notes);
+    Ok((status_of(&sent)?, Json(sent)).into_response())
 }
 
 /// Send, amend or withdraw many bids

@@ -5,26 +5,28 @@ use crate::{
     driver::{
         AgentContext, Bidder, ListSource,
         loads::{Posted, SignedRow},
-        terms::Terms,
     },
     model::{
         bids::BidStatus,
-        load_rows::{self, GivenReference, Intent, LoadBody, NewLoad, Request},
+        load_orders::{LoadOrder, NewTerms, Terms},
+        load_rows::{self, GivenReference, Intent, LoadBody, NewLoad, Request, Row},
         loads::{FIRST_COLUMNS, Load, LoadState, Span},
         orders,
         problem::{Kind, Problem},
-        spreadsheet,
+        references, spreadsheet,
     },
 };
 use axum::{
-    Json,
+    Json, Router,
     body::Bytes,
-    extract::{Path, Query, State},
+    extract::{MatchedPath, Path, Query, State},
     http::{StatusCode, header},
+    middleware::map_request,
     response::{IntoResponse, Response},
+    routing::{MethodFilter, on_service},
 };
 use bulkhead_language::table::{Parsed, Posting};
-use bulkhead_protocol::load::Reference;
+use bulkhead_protocol::{load::Reference, network::NetworkName};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::{
@@ -35,6 +37,31 @@ use utoipa::{IntoParams, IntoResponses, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const PAGE_LOADS: usize = 1_000;
+
+/// `cancel` and `resume` are references too. Their fixed routes would hide those loads, so any other method than `POST`
+/// goes through the API again, with a letter of the path escaped.
+pub fn uncover_loads(api: Router) -> Router {
+    let mut outer = api.clone();
+    for (path, escaped) in [
+        ("/v1/loads/cancel", "/v1/loads/%63ancel"),
+        ("/v1/loads/resume", "/v1/loads/%72esume"),
+    ] {
+        let escape = move |mut request: axum::extract::Request| async move {
+            let uri = request.uri().to_string().replacen(path, escaped, 1);
+            *request.uri_mut() = uri.parse().expect("an escape keeps an address well formed");
+            request.extensions_mut().remove::<MatchedPath>();
+            request
+        };
+        let methods = MethodFilter::GET
+            .or(MethodFilter::PUT)
+            .or(MethodFilter::DELETE);
+        outer = outer.route(
+            path,
+            on_service(methods, api.clone()).route_layer(map_request(escape)),
+        );
+    }
+    outer
+}
 
 pub fn routes() -> OpenApiRouter<Arc<AgentContext>> {
     OpenApiRouter::new()
@@ -58,11 +85,11 @@ struct LoadPath {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct Options {
-    /// The default is the next.
+    /// The default is the next. A change keeps this, `every` and the load's end, unless it gives them.
     first_round: Option<u64>,
     /// How many rounds after an unsold run the next is due. The default is a minute's worth, or 1 if rounds are closed by hand.
     every: Option<u32>,
-    /// With neither this nor `expires`, a load runs once.
+    /// With neither this nor `expires`, a new load runs once. Either replaces both of a live load's.
     last_round: Option<u64>,
     /// A load runs in no round that is due to close after this time.
     #[param(format = DateTime)]
@@ -72,7 +99,7 @@ struct Options {
     network: Option<String>,
     /// The ids of ended loads whose references are to be tendered again, with commas between them.
     again: Option<String>,
-    /// Let a row of a `POST` replace a live load that has other details or terms.
+    /// Let a row of a `POST` replace a live load, and take back a cancellation that has not taken effect.
     #[serde(default)]
     replace: bool,
     /// Take dates that are past and amounts of zero.
@@ -89,6 +116,17 @@ struct Options {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct Waiting {
+    /// How long to wait for what is sent to be saved. The default is 20,000.
+    wait_ms: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct TermsOptions {
+    /// Give them to the open auction and to a waiting change alike, although that has other details and terms.
+    #[serde(default)]
+    unusual: bool,
     /// How long to wait for what is sent to be saved. The default is 20,000.
     wait_ms: Option<u32>,
 }
@@ -151,6 +189,25 @@ struct LoadList {
     counts: BTreeMap<LoadState, usize>,
 }
 
+/// A load after a request to cancel it.
+#[derive(Serialize, ToSchema)]
+struct Cancelled {
+    #[serde(flatten)]
+    load: Load,
+    /// Set if an earlier request had the same `Idempotency-Key`. Nothing was sent, and the load may have been posted again since.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    repeat: bool,
+}
+
+/// A row of a dry run.
+#[derive(Serialize)]
+struct ReadLoad {
+    #[serde(flatten)]
+    row: Row,
+    /// Null if it would be open to all.
+    network: Option<NetworkName>,
+}
+
 /// Only [`IntoResponses`] reads it.
 #[expect(dead_code)]
 #[derive(IntoResponses)]
@@ -186,7 +243,7 @@ impl Options {
             is_unusual: self.unusual,
             is_single,
             may_replace: self.replace,
-            needs_members: true,
+            has_whole_spans: false,
         };
         Ok((span, intent))
     }
@@ -212,7 +269,11 @@ async fn add_inputs(context: &AgentContext, loads: &mut [OwnLoad]) -> Result<(),
 
 impl LoadSearch {
     async fn run(self, context: &AgentContext, default_limit: usize) -> Result<LoadList, Problem> {
-        let before = self.before.as_deref().map(reference_in).transpose()?;
+        // A page ends with a reference as it is stored.
+        let before = self.before.as_deref().map(str::trim).map(Reference::new);
+        let before = before
+            .transpose()
+            .map_err(|it| Problem::invalid(it.to_string()))?;
         let unlisted = context.unlisted_rows(!self.unchecked).await?;
         let store = context.store.clone();
         let searching = move || {
@@ -246,7 +307,7 @@ impl LoadSearch {
 }
 
 fn reference_in(text: &str) -> Result<Reference, Problem> {
-    load_rows::reference(text).map_err(Problem::invalid)
+    references::read(text).map_err(Problem::invalid)
 }
 
 fn references_in(body: &[u8]) -> Result<BTreeSet<Reference>, Problem> {
@@ -290,15 +351,17 @@ async fn post(
     let (request, mut notes) = context.host.compute(reading).await?;
     if options.dry_run {
         drop(arrival);
-        notes.extend(bidder.rehearse(&request).await?);
-        return Ok(Json(ReadBack {
-            rows: request.rows,
-            notes,
-        })
-        .into_response());
+        let plan = bidder.rehearse(request.clone()).await?;
+        notes.extend(plan.notes);
+        let rows = request.rows.into_iter().zip(plan.networks);
+        let rows = rows
+            .map(|(row, network)| ReadLoad { row, network })
+            .collect();
+        return Ok(Json(ReadBack { rows, notes }).into_response());
     }
     let wait = patience(options.wait_ms);
-    let mut posted = bidder.post(arrival, change.name, request, wait).await?;
+    let order = LoadOrder::Rows(request);
+    let mut posted = bidder.order(arrival, change.name, order, wait).await?;
     posted.sent.notes.extend(notes);
     respond(posted)
 }
@@ -356,7 +419,8 @@ async fn signed_rows(
 ///
 /// A CSV file has the columns `reference`, the parameters that a poster chooses, and perhaps `withdraw`, `network` and those of the
 /// poster's own inputs, such as `terms.reserve`. If any row is wrong, none is sent. A row changes the live load of its
-/// reference only with `replace`, and is passed over if that load has ended. So it is safe to send a file again.
+/// reference only with `replace`. Without, nothing is signed for a row that is like that load, and any other is refused.
+/// A row is passed over if its load has ended. So it is safe to send a file again.
 ///
 /// A date before yesterday or an amount of zero gets 409 without `unusual`. If the open auction awards a load before
 /// its replacement is listed, the replacement is refused, with the event `posting.refused`.
@@ -393,7 +457,7 @@ async fn load(
 
 /// Post or change one load
 ///
-/// A change makes a new load, with another id, from the next round on.
+/// A change makes a new load, with another id, from the next round on. It keeps the rounds and the network that it leaves out.
 /// A reference whose load has ended gets 409, unless `again` has that load's id.
 #[utoipa::path(put, path = "/v1/loads/{reference}", params(LoadPath, Options, Naming), request_body = LoadBody, responses(PostingAnswer))]
 async fn put_load(
@@ -417,34 +481,28 @@ async fn put_load(
 /// Change a load's terms
 ///
 /// In an auction that takes bids they count at once, and in its later ones too. Otherwise the load is posted again with them.
+/// A change of the load that waits for the next round gets them too, which takes a posting of the quota.
 /// As a round opens or closes, the request waits for that, and fails if that takes over 20 seconds.
-#[utoipa::path(put, path = "/v1/loads/{reference}/terms", params(LoadPath, Waiting, Naming), responses(PostingAnswer),
+#[utoipa::path(put, path = "/v1/loads/{reference}/terms", params(LoadPath, TermsOptions, Naming), responses(PostingAnswer),
     request_body(content = Object, description = "All of the poster's own inputs, by name"))]
 async fn change_terms(
     State(context): Shared,
     change: Change,
     Path(LoadPath { reference }): Path<LoadPath>,
-    Query(Waiting { wait_ms }): Query<Waiting>,
+    Query(options): Query<TermsOptions>,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    let mut arrival = context.arrivals.add(change.position);
+    let arrival = context.arrivals.add(change.position);
     let inputs: Map<String, Value> = serde_json::from_slice(&body)
         .map_err(|error| Problem::invalid(format!("expected your inputs by name: {error}")))?;
     let bidder = context.poster().await?;
-    let references = [reference_in(&reference)?].into();
-    let mut name = change.name;
-    loop {
-        let (load, window) = context.load_as_listed(&bidder, &references).await?;
-        let wait = patience(wait_ms);
-        let changing =
-            bidder.change_terms(arrival, name.take(), load, window, inputs.clone(), wait);
-        let posted = changing.await?;
-        // A row that was late has gone into the next round, whose auction has the old terms.
-        if !posted.is_saved_after(window) {
-            return respond(posted);
-        }
-        arrival = context.arrivals.add(change.position);
-    }
+    let order = LoadOrder::Terms(NewTerms {
+        reference: reference_in(&reference)?,
+        terms: inputs,
+        is_unusual: options.unusual,
+    });
+    let wait = patience(options.wait_ms);
+    respond(bidder.order(arrival, change.name, order, wait).await?)
 }
 
 /// Cancels all of these or none, and gives them as they then are.
@@ -453,44 +511,45 @@ async fn cancel(
     change: Change,
     references: BTreeSet<Reference>,
     wait_ms: Option<u32>,
-) -> Result<Vec<Load>, Problem> {
+) -> Result<Vec<Cancelled>, Problem> {
     let arrival = context.arrivals.add(change.position);
     let bidder = context.poster().await?;
-    let request = Request::cancelling(references.iter().cloned());
-    let posted = bidder
-        .post(arrival, None, request, patience(wait_ms))
-        .await?;
-    status_of(&posted.sent)?;
+    let order = LoadOrder::Rows(Request::cancelling(references.iter().cloned()));
+    let wait = patience(wait_ms);
+    let sent = bidder.order(arrival, change.name, order, wait).await?.sent;
+    status_of(&sent)?;
     // Nobody may take the freight for being on its way back, while the request can still be lost.
-    if posted.sent.status != BidStatus::Saved {
+    if sent.status != BidStatus::Saved {
         let reason =
             "the cancellation is not saved yet, so the load may go on running; send it again";
-        return Err(Problem::new(Kind::Unavailable, reason));
+        return Err(Problem::new(Kind::Undecided, reason));
     }
-    context.loads(&references, false).await
+    let repeat = sent.repeat;
+    let loads = context.loads(&references, false).await?.into_iter();
+    Ok(loads.map(|load| Cancelled { load, repeat }).collect())
 }
 
 /// Cancel a load
 ///
 /// An auction that is open may still award it, so it is free only once its state is `cancelled` or `expired`.
-/// After a 503, send the request again.
-#[utoipa::path(delete, path = "/v1/loads/{reference}", params(LoadPath, Waiting), responses(
-    (status = OK, description = "It has ended without an award", body = Load),
-    (status = ACCEPTED, description = "The cancellation is saved, and takes effect with the next round", body = Load),
+#[utoipa::path(delete, path = "/v1/loads/{reference}", params(LoadPath, Waiting, Naming), responses(
+    (status = OK, description = "It has ended without an award", body = Cancelled),
+    (status = ACCEPTED, description = "The cancellation is saved, and takes effect with the next round", body = Cancelled),
     (status = NOT_FOUND, description = "There is no such load", body = Problem),
     (status = CONFLICT, description = "It is awarded, or may be", body = Problem),
+    (status = GATEWAY_TIMEOUT, description = "The cancellation is sent, but not saved yet. Send the request again", body = Problem),
 ))]
 async fn cancel_load(
     State(context): Shared,
     change: Change,
     Path(LoadPath { reference }): Path<LoadPath>,
     Query(Waiting { wait_ms }): Query<Waiting>,
-) -> Result<(StatusCode, Json<Load>), Problem> {
+) -> Result<(StatusCode, Json<Cancelled>), Problem> {
     let references = [reference_in(&reference)?].into();
-    let load = cancel(&context, change, references, wait_ms)
+    let cancelled = cancel(&context, change, references, wait_ms)
         .await?
         .remove(0);
-    let status = match load.state {
+    let status = match cancelled.load.state {
         LoadState::Cancelled | LoadState::Expired | LoadState::Refused => StatusCode::OK,
         LoadState::Draft | LoadState::Waiting | LoadState::Open => StatusCode::ACCEPTED,
         LoadState::Awarded | LoadState::Ran | LoadState::Unknown => {
@@ -498,22 +557,23 @@ async fn cancel_load(
             return Err(Problem::new(Kind::Conflict, reason));
         }
     };
-    Ok((status, Json(load)))
+    Ok((status, Json(cancelled)))
 }
 
 /// Cancel many loads
 ///
 /// Those that have ended stay as they are.
-#[utoipa::path(post, path = "/v1/loads/cancel", params(Waiting), request_body = Vec<GivenReference>, responses(
-    (status = OK, description = "The cancellations are saved. Each load is free only once its state is `cancelled` or `expired`", body = Vec<Load>),
+#[utoipa::path(post, path = "/v1/loads/cancel", params(Waiting, Naming), request_body = Vec<GivenReference>, responses(
+    (status = OK, description = "The cancellations are saved. Each load is free only once its state is `cancelled` or `expired`", body = Vec<Cancelled>),
     (status = NOT_FOUND, description = "One is no load, so none is cancelled", body = Problem),
+    (status = GATEWAY_TIMEOUT, description = "They are sent, but not saved yet. Send the request again", body = Problem),
 ))]
 async fn cancel_loads(
     State(context): Shared,
     change: Change,
     Query(Waiting { wait_ms }): Query<Waiting>,
     body: Bytes,
-) -> Answer<Vec<Load>> {
+) -> Answer<Vec<Cancelled>> {
     let references = references_in(&body)?;
     Ok(Json(cancel(&context, change, references, wait_ms).await?))
 }
@@ -523,7 +583,7 @@ async fn cancel_loads(
 /// A draft is a load that an earlier release left in this folder. The caller vouches that none was cancelled on another
 /// device. One whose last auction is still to end goes on after that, unless it is awarded there.
 /// Those beyond the round's quota stay drafts, and `notes` counts them. References that are no drafts stay as they are.
-#[utoipa::path(post, path = "/v1/loads/resume", params(Waiting), request_body = Vec<GivenReference>, responses(PostingAnswer))]
+#[utoipa::path(post, path = "/v1/loads/resume", params(Waiting, Naming), request_body = Vec<GivenReference>, responses(PostingAnswer))]
 async fn resume_loads(
     State(context): Shared,
     change: Change,
@@ -533,16 +593,7 @@ async fn resume_loads(
     let arrival = context.arrivals.add(change.position);
     let references = references_in(&body)?;
     let bidder = context.poster().await?;
-    let loads = context.loads(&references, true).await?;
-    let (request, left) = bidder.request_for_drafts(&loads).await?;
-    let mut posted = bidder
-        .post(arrival, None, request, patience(wait_ms))
-        .await?;
-    if left > 0 {
-        let note = format!(
-            "{left} are still drafts, since your quota has no room for them; resume them in a later round"
-        );
-        posted.sent.notes.push(note);
-    }
-    respond(posted)
+    let order = LoadOrder::Resume(references);
+    let wait = patience(wait_ms);
+    respond(bidder.order(arrival, change.name, order, wait).await?)
 }

@@ -132,7 +132,8 @@ pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
         }
         Json(description)
     };
-    api.route("/openapi.json", get(describe))
+    let api = api
+        .route("/openapi.json", get(describe))
         .route_layer(from_fn(request_checks::check_body))
         .route_layer(refuse_unknown_options)
         .layer(from_fn_with_state(waking, request_checks::wake))
@@ -141,7 +142,8 @@ pub fn api(context: Arc<AgentContext>, names: NamesFile) -> Router {
         .layer(map_response(problem::restate))
         .layer(map_response(request_checks::keep_digits))
         .layer(tell_of_losses)
-        .layer(Extension(names))
+        .layer(Extension(names));
+    loads::uncover_loads(api)
 }
 
 /// Whether the cluster answers, and which round takes bids
@@ -195,9 +197,9 @@ pub struct Naming {
     /// costs no quota, and is answered as the first would be now, also after the close.
     ///
     /// A name holds for the whole party, on any of its folders. A repeat's values are ignored, so a change needs a new
-    /// name. A used name with other slots or references gets 422. A repeat of a load's request is known for four
-    /// rounds, on the folder that sent it. After that it replaces the load with itself. A repeat without a name uses
-    /// quota again, and gets 409 after the close even if the first was saved.
+    /// name. A used name with other slots or references gets 422. A request about loads names no round. In the four
+    /// rounds after its own, the folder that sent it takes only an equal request for a repeat, and any other for a new one.
+    /// A repeat without a name may use quota again, and a bid's gets 409 after the close even if the first was saved.
     #[param(rename = "Idempotency-Key")]
     key: Option<String>,
 }

@@ -3,8 +3,8 @@
 use crate::{
     driver::{AgentContext, Bidder, TIMEOUT},
     model::{
-        load_rows,
         problem::{Kind, Problem},
+        references,
     },
 };
 use axum::{
@@ -93,7 +93,7 @@ pub async fn prove_load(
     Path(LoadPath { round, reference }): Path<LoadPath>,
 ) -> Result<Response, Problem> {
     let bidder = context.bidder_in(round).await?;
-    let reference = load_rows::reference(&reference).map_err(Problem::invalid)?;
+    let reference = references::read(&reference).map_err(Problem::invalid)?;
     let name = format!("load-round-{round}.json");
     download(&bidder, &name, bidder.client.prove_load(round, &reference)).await
 }

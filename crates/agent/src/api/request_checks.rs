@@ -19,7 +19,7 @@ use serde_json::Value;
 use std::sync::Arc;
 
 /// A route that passed over an option, such as `dry_run`, would do what its caller has asked it not to. A route
-/// knows the options that the OpenAPI description gives it.
+/// knows the options that the OpenAPI description gives it. The same goes for the name of a request that changes something.
 pub async fn refuse_unknown_options(
     State(description): State<Arc<Value>>,
     path: MatchedPath,
@@ -33,6 +33,15 @@ pub async fn refuse_unknown_options(
     };
     let operation = &description["paths"][path.as_str()][method];
     let parameters = operation["parameters"].as_array().into_iter().flatten();
+    let is_name = |it: &Value| {
+        let name = it["name"].as_str();
+        name.is_some_and(|it| it.eq_ignore_ascii_case(super::IDEMPOTENCY_KEY))
+    };
+    let is_named = request.headers().contains_key(super::IDEMPOTENCY_KEY);
+    if is_named && !request.method().is_safe() && !parameters.clone().any(is_name) {
+        let reason = "nothing was done, because this request takes no Idempotency-Key; only bids and loads do";
+        return Problem::new(Kind::Malformed, reason).into_response();
+    }
     let options = parameters.filter(|it| it["in"] == "query");
     let known: Vec<_> = options.filter_map(|it| it["name"].as_str()).collect();
     let Some((unknown, _)) = given.iter().find(|(name, _)| !known.contains(&&**name)) else {

@@ -18,6 +18,7 @@ use bulkhead_protocol::{ledger::OPEN_ROUNDS, load::Reference};
 use serde::Deserialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 use tokio::sync::watch;
@@ -31,10 +32,37 @@ pub enum SlotId {
         auction: AuctionId,
         slot: u8,
     },
+    /// All of a round's bids.
+    Round(u64),
     Load(Reference),
     StandingBid {
         name: String,
     },
+}
+
+impl SlotId {
+    /// Those that it overlaps, besides itself. They are a range of the order.
+    fn others(&self) -> Option<RangeInclusive<Self>> {
+        let bid = |round, input, auction, slot| Self::Bid {
+            round,
+            input,
+            auction,
+            slot,
+        };
+        match *self {
+            Self::Bid { round, .. } => Some(Self::Round(round)..=Self::Round(round)),
+            Self::Round(round) => {
+                Some(bid(round, 0, 0, 0)..=bid(round, u8::MAX, AuctionId::MAX, u8::MAX))
+            }
+            Self::Load(_) | Self::StandingBid { .. } => None,
+        }
+    }
+}
+
+/// A request's bids are all of one round, and come first among its slots.
+fn overlap(ours: &BTreeSet<SlotId>, theirs: &BTreeSet<SlotId>) -> bool {
+    let others = ours.first().and_then(SlotId::others);
+    !ours.is_disjoint(theirs) || others.is_some_and(|it| theirs.range(it).next().is_some())
 }
 
 /// Where a request stands in the order of sending.
@@ -129,6 +157,15 @@ impl Arrival {
         });
     }
 
+    /// The same, beside those that it has. A later request may have had its turn in these meanwhile, which overtakes it.
+    pub fn add_slots(&self, slots: impl Iterator<Item = SlotId>) {
+        let mut slots = BTreeSet::from_iter(slots);
+        self.requests.send_modify(|requests| {
+            let ours = requests.unsigned.entry(self.position).or_default();
+            ours.get_or_insert_default().append(&mut slots);
+        });
+    }
+
     /// Waits until no earlier request for such slots can still be signed. A request's first slot stands for all.
     /// False if one has [failed](Self::note_outage), which this one's sender could not know.
     pub async fn let_pass(&self, goes_first: impl Fn(&SlotId) -> bool) -> bool {
@@ -185,7 +222,7 @@ impl Requests {
         let ours = &self.unsigned[&position];
         let mut earlier = self.unsigned.range(..position);
         earlier.all(|(_, theirs)| match (ours, theirs) {
-            (Some(ours), Some(theirs)) => ours.is_disjoint(theirs),
+            (Some(ours), Some(theirs)) => !overlap(ours, theirs),
             _ => false,
         })
     }
@@ -195,7 +232,10 @@ impl Requests {
             return Ok(());
         };
         // It would outrank a request that was sent after it.
-        let mut signed = slots.iter().filter_map(|slot| self.latest.get(slot));
+        let others = slots.first().and_then(SlotId::others).into_iter();
+        let others = others.flat_map(|it| self.latest.range(it)).map(|it| it.1);
+        let same = slots.iter().filter_map(|slot| self.latest.get(slot));
+        let mut signed = same.chain(others);
         if signed.any(|(other, _)| *other != position && position.may_precede(*other)) {
             return Err(Problem::overtaken());
         }

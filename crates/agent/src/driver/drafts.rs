@@ -9,18 +9,14 @@ use crate::model::{
     earlier_postings::Postings,
     events::Event,
     history::Feed,
-    load_rows::{Intent, Request},
-    loads::{Load, LoadState, Span},
+    load_orders::LoadOrder,
+    loads::{Load, LoadState, Span, UnlistedRows},
     problem::{Kind, Problem},
     results::Results,
     state::{Change, State},
 };
 use anyhow::Result;
-use bulkhead_protocol::{
-    ledger::OPEN_ROUNDS,
-    load::{LOADS_A_POSTING, Reference},
-    timing,
-};
+use bulkhead_protocol::{ledger::OPEN_ROUNDS, load::Reference, timing};
 use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -258,25 +254,29 @@ impl Bidder {
         Ok(running)
     }
 
-    /// Fails unless the state has all that an earlier release has made of the request's references.
-    pub(super) async fn check_earlier_runs(&self, request: &Request) -> Result<(), Problem> {
-        if self.client.welcome().genesis.migration.is_none() {
+    /// Fails unless the state has all that an earlier release has made of the order's references.
+    pub(super) async fn check_earlier_runs(
+        &self,
+        order: &LoadOrder,
+        unlisted: &UnlistedRows,
+    ) -> Result<(), Problem> {
+        let is_migrated = self.client.welcome().genesis.migration.is_some();
+        // The others are about loads that have passed this check.
+        if !is_migrated || !matches!(order, LoadOrder::Rows(_) | LoadOrder::Resume(_)) {
             return Ok(());
         }
-        let unlisted = self.unlisted_rows().await?;
-        let cancelled = request.cancelled();
-        // The ledger sees to a live load.
-        let is_in_doubt = |reference: &&Reference| match self
-            .store
-            .state()
-            .market
-            .loads
-            .get(reference, &unlisted)
-        {
-            Some(load) if load.state == LoadState::Draft => true,
-            load => !cancelled.contains(reference) && !load.is_some_and(|it| it.state.is_live()),
-        };
-        let references = BTreeSet::from_iter(request.references().filter(is_in_doubt).cloned());
+        let cancelled = order.cancelled();
+        let posts = |it: &Reference| matches!(order, LoadOrder::Rows(_)) && !cancelled.contains(it);
+        let mut references = BTreeSet::new();
+        for reference in order.references() {
+            let load = self.store.state().market.loads.get(reference, unlisted);
+            let state = load.map(|it| it.state);
+            // The ledger sees to a live load.
+            let is_live = state.is_some_and(LoadState::is_live);
+            if state == Some(LoadState::Draft) || (posts(reference) && !is_live) {
+                references.insert(reference.clone());
+            }
+        }
         if references.is_empty() {
             return Ok(());
         }
@@ -333,57 +333,15 @@ impl Bidder {
         }
     }
 
-    /// The request that posts those of these loads that are drafts, as they were given to the earlier release, and how
-    /// many of them it leaves out. That release kept any number, and the operators would refuse those beyond the quota.
-    pub async fn request_for_drafts(&self, loads: &[Load]) -> Result<(Request, usize), Problem> {
-        let asking = self.client.room_to_post(self.calendar().open);
-        let (quota, room) = asking.await.map_err(anyhow::Error::from)?;
-        let unlisted = self.unlisted_rows().await?;
-        let known = &self.store.state().market.loads;
-        let live = known.all(&unlisted).filter(|it| it.state.is_live()).count();
-        let mut places = (quota.saturating_mul(LOADS_A_POSTING)).saturating_sub(live as u64);
-        let mut rows = Vec::new();
-        let mut left = 0;
-        for (row, load) in loads.iter().enumerate() {
-            let Some(draft) = known.to_resume(load) else {
-                continue;
-            };
-            let needed = u64::from(!load.state.is_live());
-            if rows.len() < room && needed <= places {
-                places -= needed;
-                rows.push((row, Ok(draft.load.row_with(draft.inputs.clone()))));
-            } else {
-                left += 1;
-            }
-        }
-        if rows.is_empty() && left > 0 {
-            let reason = "nothing was sent, because your quota has no room for more loads; resume them in a later round";
-            return Err(Problem::new(Kind::Conflict, reason));
-        }
-        let intent = Intent {
-            is_unusual: true,
-            // The operators refuse the replacement if the last posting is awarded first.
-            may_replace: true,
-            ..Intent::default()
-        };
-        let request = Request::of(rows, intent, self.interface(), self.client.party())?;
-        Ok((request, left))
-    }
-
-    fn drafts_of(&self, request: &Request) -> Vec<Load> {
-        let drafts = &self.store.state().market.loads.drafts;
-        let draft = |reference| Some(drafts.get(reference)?.load.clone());
-        request.references().filter_map(draft).collect()
-    }
-
-    /// The exchange has the last word on them from here on, unless it never had them.
-    pub(super) async fn let_go_of_drafts(&self, request: &Request) -> Result<()> {
-        let drafts = self.drafts_of(request);
+    /// The exchange has the last word on them from here on, unless it never had them. `rows` says of each reference that is
+    /// saved whether it is cancelled.
+    pub(super) async fn let_go_of_drafts(&self, rows: &BTreeMap<Reference, bool>) -> Result<()> {
+        let draft = |it| Some(self.store.state().market.loads.drafts.get(it)?.load.clone());
+        let drafts = Vec::from_iter(rows.keys().filter_map(draft));
         if drafts.is_empty() {
             return Ok(());
         }
         let unlisted = self.unlisted_rows().await?;
-        let cancels = request.cancelled();
         let letting_go = self.store.change(|state| {
             let mut posted = Vec::new();
             let mut cancelled = Vec::new();
@@ -391,7 +349,7 @@ impl Bidder {
                 let now = state.market.loads.get(&draft.reference, &unlisted);
                 if now.is_some_and(|it| it.state != LoadState::Draft) {
                     posted.push(draft.reference);
-                } else if cancels.contains(&draft.reference) {
+                } else if rows[&draft.reference] {
                     let state = LoadState::Cancelled;
                     cancelled.push(Load { state, ..draft });
                 }

@@ -1,13 +1,12 @@
 //! The agent's side of the cluster: the only reader of rounds, and the only signer.
 //!
 //! This file gets the party admitted, and keeps its tasks running. [`reading`] and [`news`] bring the exchange's facts
-//! into the store. [`sending`], [`loads`] and [`standing`] sign.
+//! into the store. [`sending`], `ordering` and [`standing`] sign.
 
 pub mod account;
 pub mod arrivals;
 mod bid_files;
 mod bids;
-mod disowned;
 pub mod dozing;
 mod drafts;
 mod dropping;
@@ -17,9 +16,11 @@ pub mod loads;
 pub mod lost_bids;
 pub mod networks;
 mod news;
+mod ordering;
 mod other_versions;
 mod profiles;
 mod reading;
+mod restoring;
 pub mod rounds;
 pub mod sending;
 pub mod standing;
@@ -164,6 +165,8 @@ pub struct Membership {
     signing: RwLock<()>,
     listed_profiles: ListedProfiles,
     known_terms: Mutex<terms::KnownTerms>,
+    /// The window that was open when the party's rows were last asked for.
+    loads_read_before: Mutex<Option<Window>>,
 }
 
 impl Deref for Bidder {
@@ -343,7 +346,7 @@ impl AgentContext {
             biased;
             outcome = self.bid_under_each_version(bidder.clone(), duty) => outcome,
             outcome = bidder.read_on() => outcome,
-            never = client.stay_ready(), if duty == Duty::Standing => match never {},
+            never = client.stay_ready_to_plan(), if duty == Duty::Standing => match never {},
             outcome = self.attend_other_versions(&bidder) => outcome,
             outcome = bidder.end_cancelled_drafts() => outcome,
         }
@@ -406,6 +409,7 @@ impl AgentContext {
             signing: RwLock::default(),
             listed_profiles: ListedProfiles::default(),
             known_terms: Mutex::default(),
+            loads_read_before: Mutex::default(),
         });
         membership.under(client, joined.round).await
     }

@@ -3,30 +3,32 @@
 use super::bid_files;
 use super::{
     Bidder, ListSource, TIMEOUT,
-    arrivals::{Arrival, SlotId},
+    arrivals::{Arrival, Arrivals, SlotId},
     dropping,
 };
 use crate::model::{
     bids::{BidStatus, Sent, canonical_value, judge},
+    load_orders::{LoadOrder, TermsBid, TermsBids, Undoing},
     orders::{self, Rows},
     problem::{Complaint, Doubt, Kind, Problem},
 };
 use anyhow::{Result, anyhow};
-use bulkhead_client::{Error, Fate, Order, Origin, RequestName, SheetWithValues, Ticket};
+use bulkhead_client::{Error, Fate, Order, RequestName, Ticket};
 use bulkhead_primitives::Window;
-use bulkhead_protocol::sheet::{Refusal, SheetId};
-use futures::{FutureExt, future::join_all};
+use bulkhead_protocol::{load::Reference, sheet::Refusal};
+use futures::{
+    FutureExt,
+    future::{join, join_all},
+};
 use serde::Serialize;
 use serde_json::Value;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    mem,
     time::Duration,
 };
 use tokio::sync::oneshot;
 use utoipa::ToSchema;
-
-type Sheets = BTreeMap<SheetId, Arc<SheetWithValues>>;
 
 /// Bids for one input of one round.
 pub struct BidRequest {
@@ -41,6 +43,12 @@ pub struct BidRequest {
 #[derive(Clone, Copy)]
 pub struct Upload {
     pub may_revive: bool,
+}
+
+impl BidRequest {
+    fn must_not_revive(&self) -> bool {
+        self.upload.is_some_and(|it| !it.may_revive)
+    }
 }
 
 /// One row of a request, as the agent has understood it.
@@ -67,6 +75,7 @@ pub(super) fn not_sent(error: Error, what: &str, numbers: &[usize]) -> Problem {
             "nothing was sent, because that Idempotency-Key was given to another request of this round",
         ),
         Error::Unanswered => Problem::unreachable(),
+        Error::Stale => Problem::overtaken(),
         error => anyhow!(error).into(),
     }
 }
@@ -128,16 +137,26 @@ impl Bidder {
             ..
         } = *request;
         let orders = self.check_bids(round, input, rows).await?;
-        if request.upload.is_none_or(|upload| upload.may_revive) {
-            return Ok(orders);
+        if request.must_not_revive() {
+            let numbers = Vec::from_iter(rows.iter().map(|row| row.0));
+            self.check_none_revived(window, &orders, &numbers).await?;
         }
-        let revived = bid_files::revived(&self.client, window, &orders);
+        Ok(orders)
+    }
+
+    async fn check_none_revived(
+        &self,
+        window: Window,
+        orders: &[Order],
+        numbers: &[usize],
+    ) -> Result<(), Problem> {
+        let revived = bid_files::revived(&self.client, window, orders);
         let revived = self.patiently(revived).await?;
         if revived.is_empty() {
-            return Ok(orders);
+            return Ok(());
         }
         let complaint = |index: usize| Complaint {
-            row: rows[index].0,
+            row: numbers[index],
             error: bid_files::REVIVED.into(),
         };
         let reason = "nothing was sent, because the file has bids that have been withdrawn";
@@ -227,72 +246,97 @@ impl Bidder {
         let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
         let client = self.client.for_request();
         let checking = async {
-            let mut seen = None;
+            // A click may wait for the network, and would then outrank what another device has saved meanwhile.
+            let mut basis = None;
             if arrival.is_click() {
-                seen = Some(self.sheets_of_other_folders(round).await?);
+                basis = Some(self.patiently(client.basis_at_hand(window)).await?);
             }
             let (orders, is_repeat) = self.check_request(&request).await?;
+            let must_not_revive = request.must_not_revive();
             drop(request);
-            if !is_repeat {
-                let can_win = orders.iter().any(|it| it.value.is_some());
-                if can_win && !arrival.let_pass(|slot| self.may_limit(slot, round)).await {
-                    let reason = "nothing was sent, because what you gave for a group just before could not be sent, and may have limited this; send both again";
-                    return Err(Problem::new(Kind::Unavailable, reason));
-                }
-                self.prepare_to_sign(window).await?;
-                if let Some(seen) = seen {
-                    self.check_not_overtaken(round, &orders, &seen).await?;
-                }
-                arrival.turn(Some(window)).await?;
+            if is_repeat {
+                return Ok((orders, None, Vec::new()));
             }
-            Ok(orders)
+            let can_win = orders.iter().any(|it| it.value.is_some());
+            if can_win && !arrival.let_pass(|slot| self.may_limit(slot, round)).await {
+                let reason = "nothing was sent, because what you gave for a group just before could not be sent, and may have limited this; send both again";
+                return Err(Problem::new(Kind::Unavailable, reason));
+            }
+            self.prepare_to_sign(window).await?;
+            let loads = self.loads_amended_by(round, input, &orders).await?;
+            arrival.turn(Some(window)).await?;
+            // Only now is all known that it would outrank, of this folder and of others.
+            if must_not_revive && can_win {
+                let read = self.patiently(client.basis(window)).await?;
+                self.check_none_revived(window, &orders, &numbers).await?;
+                basis = Some(basis.map_or(read, |it| it.and(read)));
+            }
+            Ok((orders, basis, loads))
         };
         let checked = checking.await;
         if checked.as_ref().is_err_and(Problem::is_outage) {
             arrival.note_outage();
         }
-        let orders = checked?;
-        let signing = self.signing.read().await;
-        let submitted = dropping::submit(&self.host, &client, window, name, orders, TIMEOUT).await;
-        if matches!(submitted, Err(Error::Unanswered)) {
-            arrival.note_outage();
-        }
-        drop((signing, arrival));
+        let (orders, basis, loads) = checked?;
+        let count = numbers.len();
+        let sent = if loads.iter().any(Option::is_some) {
+            let bid = |((row, reference), order)| TermsBid {
+                row,
+                reference,
+                order,
+            };
+            let bids = numbers.into_iter().zip(loads).zip(orders);
+            let order = LoadOrder::Bids(TermsBids {
+                window,
+                basis,
+                bids: bids.map(bid).collect(),
+            });
+            self.order(arrival, name, order, wait).await?.sent
+        } else {
+            let client = client.on(basis);
+            let signing = self.signing.read().await;
+            let submitted =
+                dropping::submit(&self.host, &client, window, name, orders, TIMEOUT).await;
+            if matches!(submitted, Err(Error::Unanswered)) {
+                arrival.note_outage();
+            }
+            drop((signing, arrival));
+            let tickets = submitted.map_err(|error| not_sent(error, "bid", &numbers))?;
+            self.await_saved(window, tickets, wait).await?
+        };
         Ok(Sent {
-            bids: Some(numbers.len()),
-            ..self
-                .await_saved(window, submitted, "bid", &numbers, wait)
-                .await?
+            bids: Some(count),
+            postings: None,
+            ..sent
         })
+    }
+
+    /// For each order, the party's own load whose term it takes the place of. It may be empty if there is none.
+    async fn loads_amended_by(
+        &self,
+        round: u64,
+        input: u8,
+        orders: &[Order],
+    ) -> Result<Vec<Option<Reference>>, Problem> {
+        let name = self.interface().inputs[usize::from(input)].name.as_str();
+        let is_term = self.may_post() && self.sealable_inputs().contains(&name);
+        let is_of_load = |it: &Order| self.client.load_of(round, it.auction).is_some();
+        if !is_term || !orders.iter().any(is_of_load) {
+            return Ok(Vec::new());
+        }
+        let listing = self.host.timeout(TIMEOUT, self.await_own_loads(round));
+        listing.await.ok_or_else(Problem::unreachable)?;
+        let amended = |order: &Order| {
+            let (_, reference) = self.load_in(round, order.auction);
+            reference.filter(|_| order.slot == 0)?.parse().ok()
+        };
+        Ok(orders.iter().map(amended).collect())
     }
 
     /// What is given for a group, such as a number of trucks, may limit what the round's other bids win.
     fn may_limit(&self, slot: &SlotId, of_round: u64) -> bool {
         matches!(*slot, SlotId::Bid { round, input, .. }
             if round == of_round && self.interface().inputs[usize::from(input)].of_group)
-    }
-
-    async fn sheets_of_other_folders(&self, round: u64) -> Result<Sheets> {
-        let sheets = self.client.sheets(round).await?.into_iter();
-        let others = sheets.filter(|it| it.sheet.origin == Origin::TakenBack);
-        Ok(others.map(|it| (it.sheet.id, it.sheet)).collect())
-    }
-
-    /// A click may wait for the network, and would then outrank what another device has saved meanwhile.
-    async fn check_not_overtaken(
-        &self,
-        round: u64,
-        orders: &[Order],
-        seen: &Sheets,
-    ) -> Result<(), Problem> {
-        let slots = BTreeSet::from_iter(orders.iter().map(|it| (it.auction, it.input, it.slot)));
-        let mut unseen = self.sheets_of_other_folders(round).await?;
-        unseen.retain(|id, _| !seen.contains_key(id));
-        let mut bids = unseen.values().flat_map(|it| &it.sheet.header.bids);
-        if bids.any(|it| slots.contains(&(it.auction, it.input, it.slot))) {
-            return Err(Problem::overtaken());
-        }
-        Ok(())
     }
 
     /// A repeat signs nothing, so it is answered after the close and in an outage too.
@@ -312,25 +356,43 @@ impl Bidder {
         prepared.ok_or_else(Problem::unreachable)
     }
 
-    /// Withdraws all the party's bids in a round, from every device.
+    /// Withdraws all the party's bids in a round, from every device. The arrival must have that round for its slot.
     pub async fn withdraw_all(
         &self,
+        arrivals: &Arrivals,
         arrival: Arrival,
+        name: Option<RequestName>,
         round: u64,
         wait: Duration,
     ) -> Result<Sent, Problem> {
-        self.check_not_revoked()?;
+        let not_sent = |error| not_sent(error, "bid", &[0]);
         let last = self.window(round, self.stages() - 1);
-        self.check_open(last).await?;
-        for window in self.client.open_windows(round).await {
-            self.prepare_to_sign(window).await?;
+        let is_repeat = match name {
+            Some(name) => (self.client.has_withdrawn_all(last, name).await).map_err(not_sent)?,
+            None => false,
+        };
+        if !is_repeat {
+            self.check_not_revoked()?;
+            self.check_open(last).await?;
+            for window in self.client.open_windows(round).await {
+                self.prepare_to_sign(window).await?;
+            }
+            arrival.turn(Some(last)).await?;
         }
-        arrival.turn(None).await?;
         let signing = self.signing.write().await;
-        let tickets = self.client.withdraw_all(round).await;
+        let tickets = self.client.withdraw_all_named(round, name).await;
         drop((signing, arrival));
-        let reached = tickets.as_ref().map_or(0, Vec::len);
-        let sent = self.await_saved(last, tickets, "bid", &[0], wait).await?;
+        let tickets = tickets.map_err(not_sent)?;
+        let reached = tickets.len();
+        let restoring = async {
+            if self.calendar().open != self.window(round, 0) {
+                return Vec::new();
+            }
+            self.restore_loads(arrivals, Undoing::WithdrawAll, wait)
+                .await
+        };
+        let (sent, notes) = join(self.await_saved(last, tickets, wait), restoring).await;
+        let sent = Sent { notes, ..sent? };
         let closed_stages = usize::from(self.stages()) - reached;
         if closed_stages > 0 {
             self.check_none_stands_in(round, closed_stages).await?;
@@ -364,36 +426,39 @@ impl Bidder {
             return Err(Problem::new(Kind::Conflict, reason));
         }
         let window = self.calendar().open;
-        let sent = self
-            .await_saved(window, Ok(tickets), "bid", &[0], wait)
-            .await?;
+        let sent = self.await_saved(window, tickets, wait).await?;
         self.standing.look_again();
         Ok(sent)
     }
 
-    /// Waits so long for what was submitted to be saved. `numbers` has each order's row.
+    /// Waits so long for what was submitted to be saved.
     pub async fn await_saved(
         &self,
         window: Window,
-        submitted: Result<Vec<Ticket>, Error>,
-        what: &str,
-        numbers: &[usize],
+        tickets: Vec<Ticket>,
         wait: Duration,
     ) -> Result<Sent, Problem> {
-        let tickets = submitted.map_err(|error| not_sent(error, what, numbers))?;
         self.client.flush().await.map_err(anyhow::Error::from)?;
 
         let repeat = tickets.iter().any(|ticket| ticket.is_repeat);
+        if repeat && self.is_any_disowned(window, &tickets).await? {
+            return Ok(Sent {
+                status: BidStatus::Refused,
+                repeat,
+                reason: Some("a disowning has voided the first request of this name".into()),
+                ..Sent::of_nothing()
+            });
+        }
         let began = self.host.now();
         let follow = |mut ticket: Ticket| {
-            let bids = ticket.orders.len();
+            let orders = mem::take(&mut ticket.orders);
             let objection = ticket.objection();
             let fate = async { ticket.verdict().await.ok().map(|verdict| verdict.fate) };
-            (fate.boxed().shared(), objection, bids)
+            (fate.boxed().shared(), objection, orders)
         };
         let fates: Vec<_> = tickets.into_iter().map(follow).collect();
         let readying = self.keep_prepared(window, fates.iter().map(|it| it.0.clone()).collect());
-        let await_fate = async |(fate, objection, bids)| {
+        let await_fate = async |(fate, objection, orders)| {
             let answer = async {
                 tokio::select! {
                     biased;
@@ -403,14 +468,15 @@ impl Bidder {
             };
             let answer: Option<(Option<Fate>, Option<Refusal>)> =
                 self.host.timeout(wait, answer).await;
-            (answer.unwrap_or_default(), bids)
+            (answer.unwrap_or_default(), orders)
         };
-        let mut saved = 0;
+        // An order that is in two sheets is saved once both are.
+        let mut is_saved = BTreeMap::new();
         let mut worst = None;
         let mut is_all_late = true;
-        for ((fate, objection), bids) in join_all(fates.into_iter().map(await_fate)).await {
-            if fate == Some(Fate::Saved) {
-                saved += bids;
+        for ((fate, objection), orders) in join_all(fates.into_iter().map(await_fate)).await {
+            for order in orders {
+                *is_saved.entry(order).or_insert(true) &= fate == Some(Fate::Saved);
             }
             is_all_late &= fate == Some(Fate::Refused(Refusal::Late));
             let (status, reason) = judge(fate);
@@ -428,12 +494,21 @@ impl Bidder {
         }
         Ok(Sent {
             status,
-            saved,
+            saved: is_saved.values().filter(|it| **it).count(),
             repeat,
             reason,
             is_all_late,
             ..Sent::of_nothing()
         })
+    }
+
+    /// Such a sheet keeps its receipts, and counts for nothing.
+    async fn is_any_disowned(&self, window: Window, tickets: &[Ticket]) -> Result<bool> {
+        let sheets = self.client.sheets(window.round).await?;
+        let mut ours = sheets
+            .iter()
+            .filter(|it| tickets.iter().any(|ticket| ticket.sheet == it.sheet.id));
+        Ok(ours.any(|it| self.client.is_disowned(it, &sheets)))
     }
 
     /// Workers that have restarted cannot confirm a range, and then a bid's check gives it up. Without a

@@ -7,6 +7,7 @@ use super::{AgentContext, Bidder, TIMEOUT, reading::ROUNDS_AT_ONCE};
 use crate::{
     model::{
         bids::{BidStatus, canonical, judge},
+        load_orders::Terms,
         loads::{Load, LoadState, Signed},
         page::Page,
         problem::Problem,
@@ -17,14 +18,11 @@ use anyhow::Result;
 use bulkhead_protocol::{load::Reference, timing};
 use futures::{StreamExt, stream};
 use rangemap::RangeSet;
-use serde_json::{Map, Value};
+use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 /// So many loads' terms stay in memory.
 const REMEMBERED_MAX: usize = 10_000;
-
-/// By the name of the input. A value is null if this folder has not sealed it.
-pub type Terms = Map<String, Value>;
 
 /// What is known for good, so that a load that lasts has each of its rounds read once.
 #[derive(Default)]
@@ -71,6 +69,9 @@ impl AgentContext {
 
 impl Bidder {
     pub(super) async fn terms_of(&self, loads: &[Load]) -> Result<Vec<Terms>> {
+        if loads.is_empty() {
+            return Ok(Vec::new());
+        }
         let (terms, doubted) = self.terms_in_folder(loads).await?;
         if doubted.is_empty() {
             return Ok(terms);

@@ -176,6 +176,8 @@ pub enum Effect {
     New,
     /// It takes the place of a live load, unless that is awarded first. Then the operators refuse it.
     Replaces,
+    /// The same, and it takes back a cancellation that is not listed yet.
+    Revives,
     /// The freight may have a truck, so it is posted only on the owner's word. This says what became of it.
     TendersAgain(String),
 }
@@ -186,7 +188,7 @@ impl LoadState {
     }
 
     /// How strongly it speaks against posting the reference again.
-    fn gravity(self) -> u8 {
+    pub(super) fn gravity(self) -> u8 {
         match self {
             Self::Draft | Self::Waiting | Self::Open | Self::Expired | Self::Refused => 0,
             Self::Cancelled => 1,
@@ -278,7 +280,7 @@ impl Load {
             Ending::NewVersion => expired("a new version of the rule has begun; post it again"),
             Ending::Revoked => expired("the exchange has revoked this party"),
             Ending::Refused(RowRefusal::Stale) => refused(
-                "its reference had just ended, or may have; look at that load, and post it again if you mean to",
+                "its load had just ended, or may have, so this has changed nothing; look whether that load was awarded",
             ),
             Ending::Refused(RowRefusal::TooManyLoads) => {
                 refused("your quota has no room for more loads")
@@ -300,8 +302,9 @@ impl Load {
     pub fn effect_of_posting(&self, again: &BTreeSet<u64>) -> Effect {
         let id = self.id.unwrap_or(0);
         let past = match self.state {
-            LoadState::Draft | LoadState::Waiting | LoadState::Open if self.cancel_requested => {
-                "is being cancelled"
+            LoadState::Draft if self.cancel_requested => "is being cancelled",
+            LoadState::Waiting | LoadState::Open if self.cancel_requested => {
+                return Effect::Revives;
             }
             LoadState::Waiting | LoadState::Open => return Effect::Replaces,
             LoadState::Draft | LoadState::Refused => return Effect::New,
@@ -515,6 +518,29 @@ impl Loads {
         Some(load)
     }
 
+    /// Whether the next listing will make another load of it.
+    pub fn has_waiting_row(&self, reference: &Reference, unlisted: &UnlistedRows) -> bool {
+        let rows = unlisted.get(reference);
+        rows.is_some_and(|it| it.round >= self.listed && it.posted.is_some())
+    }
+
+    /// The references of those that are in auction in this round, by the auctions' numbers.
+    pub fn running_in(&self, round: u64) -> BTreeMap<u32, Reference> {
+        let running = self.latest.values().filter_map(|load| {
+            let run = load
+                .run
+                .filter(|it| it.round == round && load.state.is_live())?;
+            Some((run.auction, load.reference.clone()))
+        });
+        running.collect()
+    }
+
+    /// Every reference that may have a load. Some come twice.
+    pub fn stored<'a>(&'a self, unlisted: &'a UnlistedRows) -> impl Iterator<Item = &'a Reference> {
+        let references = self.latest.keys().chain(self.drafts.keys());
+        references.chain(unlisted.keys())
+    }
+
     pub fn find(&self, reference: &Reference, unlisted: &UnlistedRows) -> Result<Load, Problem> {
         let unknown = || {
             Problem::new(
@@ -530,9 +556,7 @@ impl Loads {
         &'a self,
         unlisted: &'a UnlistedRows,
     ) -> impl DoubleEndedIterator<Item = Load> + 'a {
-        let references = self.latest.keys().chain(self.drafts.keys());
-        let references = BTreeSet::from_iter(references.chain(unlisted.keys()));
-        references
+        BTreeSet::from_iter(self.stored(unlisted))
             .into_iter()
             .filter_map(|reference| self.get(reference, unlisted))
     }

@@ -112,6 +112,8 @@ fn a_file_that_is_sent_again_while_its_loads_are_in_auction_or_afterwards_gets_n
         shipper.must("POST", path, FILE.into()).await;
         market.close(1).await;
         assert_eq!(shipper.must("POST", path, FILE.into()).await["new"], 0);
+        let replacing = format!("{path}&replace=true");
+        shipper.must("POST", &replacing, FILE.into()).await;
         for _ in 0..3 {
             market.bid(&carrier, offer_of(500)).await;
             market.close(1).await;
@@ -528,7 +530,7 @@ fn a_cancellation_that_is_not_saved_is_not_called_so() {
         market.exchange.world.sleep(3 * TIMEOUT).await;
         assert_eq!(
             shipper.ask("DELETE", "loads/PO-1", Value::Null).await.0,
-            503
+            504
         );
         assert_eq!(state(&shipper, "PO-1").await, "open");
     });

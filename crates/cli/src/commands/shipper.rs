@@ -65,6 +65,9 @@ enum Action {
         reference: String,
         /// All your own inputs to it, as JSON: '{"terms": {"reserve": 9000, "max_transit": 24}}'
         inputs: String,
+        /// Give them to the open auction and to a waiting change alike, although that has other details and terms
+        #[arg(long)]
+        unusual: bool,
     },
     /// Ask for loads to be cancelled. Each is free only once its state is cancelled or expired
     Cancel(References),
@@ -85,10 +88,10 @@ struct AddOptions {
     /// Post them for no round that is due to close after this, as in 2027-01-12T18:00:00Z
     #[arg(long, value_name = "TIME")]
     expires: Option<String>,
-    /// The last round in which they may run [default: with no --expires either, the first]
+    /// The last round in which they may run [default: a live load's; with no --expires either, the first]
     #[arg(long, value_name = "ROUND")]
     last_round: Option<u64>,
-    /// The first [default: the first that takes postings]
+    /// The first [default: a live load's, or the first that takes postings]
     #[arg(long, value_name = "ROUND")]
     first_round: Option<u64>,
     /// The rounds from one auction of a load to its next [default: as many as fill a minute]
@@ -104,7 +107,7 @@ struct AddOptions {
     #[arg(long, hide = true, alias = "unrecorded", action = clap::ArgAction::Count)]
     #[serde(skip)]
     repost: u8,
-    /// Replace live loads that have other details or terms
+    /// Replace live loads that differ, and take back cancellations that have not taken effect
     #[arg(long)]
     replace: bool,
     /// Take dates that are past and amounts of zero
@@ -136,7 +139,11 @@ pub fn run(Arguments { home, action }: Arguments) -> Result<()> {
     with_agent(&home, PATIENCE, async |agent| match &action {
         Action::Add { file, options } => add(agent, file, options).await,
         Action::List { search, csv } => list(agent, search, *csv).await,
-        Action::Terms { reference, inputs } => change_terms(agent, reference, inputs).await,
+        Action::Terms {
+            reference,
+            inputs,
+            unusual,
+        } => change_terms(agent, reference, inputs, *unusual).await,
         Action::Cancel(references) => cancel(agent, references).await,
         Action::Resume(references) => resume(agent, references).await,
         Action::Networks(action) => action.run(agent).await,
@@ -163,9 +170,14 @@ async fn add(agent: &Agent<'_>, file: &Path, options: &AddOptions) -> Result<()>
     check_saved(&answer)
 }
 
-async fn change_terms(agent: &Agent<'_>, reference: &str, inputs: &str) -> Result<()> {
+async fn change_terms(
+    agent: &Agent<'_>,
+    reference: &str,
+    inputs: &str,
+    is_unusual: bool,
+) -> Result<()> {
     let reference = utf8_percent_encode(reference, NON_ALPHANUMERIC);
-    let request = Request::put(format!("/v1/loads/{reference}/terms"));
+    let request = Request::put(format!("/v1/loads/{reference}/terms?unusual={is_unusual}"));
     let answer = agent
         .ask(request.body(inputs.to_owned().into())?, None)
         .await?;

@@ -30,6 +30,8 @@ pub(crate) enum Call {
     Stock(Window, Quota),
     /// The party's sheets of the window, unless we are known to have them.
     Recover(Window, Patience),
+    /// The same, unless they have been read under our present range. It trusts no absence of signs.
+    Read(Window),
     /// The party's sheets other than these, by a new reading.
     TakeBack(Window, BTreeSet<SheetId>),
     /// All that it takes to sign, and then the signing.
@@ -42,6 +44,7 @@ impl Call {
             Self::Range(window)
             | Self::Stock(window, _)
             | Self::Recover(window, _)
+            | Self::Read(window)
             | Self::TakeBack(window, _) => *window,
             Self::Submit(submission) => submission.window,
         }
@@ -243,6 +246,14 @@ impl Waiting {
                 let awaited = recovery.share_reading(window, known, ranges, context);
                 await_reading(window, awaited, patience)
             }
+            Need::Call(Call::Read(window)) => {
+                if recovery.has_read_under_range(window, ranges) {
+                    return Step::Met;
+                }
+                let known = || register.of(window).sheets.clone();
+                let awaited = recovery.share_reading(window, known, ranges, context);
+                await_reading(window, awaited, Patience::Endless)
+            }
             Need::Call(Call::TakeBack(window, ref known)) => {
                 let awaited = recovery.begin_reading(window, known.clone(), ranges, context);
                 await_reading(window, awaited, Patience::Endless)
@@ -304,8 +315,7 @@ fn plan(submission: &Arc<Submission>) -> Vec<Need> {
     };
     // A process that has lost its disk may have saved this very row. A second sheet would void both.
     let may_be_resent = |post: &PostDraft| post.version.is_some() && !post.terms.is_empty();
-    let may_be_resent =
-        matches!(&submission.content, Content::Loads(_, posts) if posts.iter().any(may_be_resent));
+    let may_be_resent = submission.posts().any(may_be_resent);
     if submission.naming.is_some() || may_be_resent {
         // Only those sheets can show that it is a repeat, which must not undo a later amendment.
         calls.push(Call::Recover(window, Patience::Endless));
@@ -326,6 +336,7 @@ fn sign(
     let Parts {
         register,
         ranges,
+        recovery,
         outgoing,
         fates,
         signing,
@@ -339,6 +350,15 @@ fn sign(
     // A sheet that was taken back may have cost us the range.
     if submission.needs_range() && !ranges.reserved().contains(&submission.window) {
         return after(Need::Call(Call::Range(submission.window)));
+    }
+    if let Some(basis) = submission.basis {
+        // A new range outranks whatever other folders have signed until then.
+        if basis.needs_reading && !recovery.has_read_under_range(basis.window, ranges) {
+            return after(Need::Call(Call::Read(basis.window)));
+        }
+        if basis.is_stale(register, submission.subjects()) {
+            return Step::Returns(Err(Rejection::Stale));
+        }
     }
     if *signing != Some(id) {
         return Step::Waits;

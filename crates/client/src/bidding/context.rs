@@ -141,6 +141,7 @@ pub(crate) enum Rejection {
     /// The index of each bad order, and what is wrong with it.
     Orders(Vec<(usize, String)>),
     NameTaken,
+    Stale,
 }
 
 impl Rejection {

@@ -614,6 +614,11 @@ impl Bidding {
         self.moved_closes.get(&window).copied()
     }
 
+    /// How many sheets of other folders it has in the window.
+    pub fn taken_back(&self, window: Window) -> usize {
+        self.register.of(window).taken_back.len()
+    }
+
     /// How many bids count against the window's strict quota.
     pub fn spent_bids(&self, window: Window) -> u64 {
         self.register.of(window).spent().bids

@@ -1,4 +1,4 @@
-//! Bidding, as one state machine without I/O: rules R1, R5, V1 to V7, A1, D1, Q1 and Q4 of
+//! Bidding, as one state machine without I/O: rules R1, R5, V1 to V8, A1, D1, Q1 and Q4 of
 //! `docs/protocol/inputs.md`.
 //!
 //! Its driver hands it each [`Input`], and then has it [advance](Bidding::advance). The machine asks for
@@ -11,6 +11,7 @@
 //! | `calls` | what a request needs before it can be signed |
 //! | `reservations`, `attempt`, `ranges`, `spending` | which versions and rows this process may use |
 //! | `recovery`, `register`, `names` | what the party has signed before |
+//! | `basis` | whether its caller knew of that |
 //! | `submission`, `signing`, `fitting` | the sheets, and whether operators can have room for them |
 //! | `outgoing` | when a sheet is journaled, and first sent |
 //! | `rivals`, `precedence` | whether another process of the party may outrank it |
@@ -18,6 +19,7 @@
 //! | `rekeying`, `merging`, `successors` | which sheet stands in for one that cannot be saved |
 
 mod attempt;
+mod basis;
 mod calls;
 mod context;
 mod fates;
@@ -43,6 +45,7 @@ mod spending;
 mod submission;
 mod successors;
 
+pub use basis::Basis;
 pub(crate) use calls::{Call, Patience};
 pub(crate) use context::{
     CallId, Context, Effect, Identity, Job, JobId, OWN_CALL, Outcome, Rejection, Work,
@@ -55,7 +58,7 @@ pub(crate) use precedence::is_outranked_unawares;
 pub(crate) use records::{JournalRecord, drop_torn_requests};
 pub(crate) use signing::{
     bids::BidDraft,
-    loads::PostDraft,
+    loads::{ChangeDraft, PostDraft},
     signer::{Value, WindowKeys},
     withdrawals::Notice,
 };

@@ -30,6 +30,11 @@ impl RequestName {
     pub(crate) fn after(self, window: Window) -> Self {
         Self(Digest::of("name of a late request", &(self.0, window)))
     }
+
+    /// One that only a request with this name and these contents has.
+    pub(crate) fn with(self, contents: &impl Serialize) -> Self {
+        Self(Digest::of("name of an equal request", &(self.0, contents)))
+    }
 }
 
 /// A request's name, and what the request is about.
@@ -49,6 +54,16 @@ impl Naming {
     ) -> Self {
         let subjects = Digest::of("subjects of a request", &(window, Vec::from_iter(subjects)));
         Self { name, subjects }
+    }
+
+    /// For a request that does something else with the same subjects.
+    pub(crate) fn of_kind(self, kind: &str) -> Self {
+        let subjects = Digest::of("kind of a request", &(self.subjects, kind));
+        Self { subjects, ..self }
+    }
+
+    pub(crate) fn under(self, name: RequestName) -> Self {
+        Self { name, ..self }
     }
 
     /// Whether a request of this name can be a repeat of `first`.

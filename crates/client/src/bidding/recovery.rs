@@ -74,6 +74,12 @@ impl Recovery {
         floor.is_some_and(|floor| !ranges.is_outbid(window, floor, me))
     }
 
+    /// Whether a quorum has shown the party's sheets since we have had our present range. Whatever other processes
+    /// sign after that, they either outrank us or are told that we may outrank them.
+    pub fn has_read_under_range(&self, window: Window, ranges: &Ranges) -> bool {
+        self.recovered.get(&window) >= Some(&ranges.floor(window.round))
+    }
+
     /// Joins the window's reading, unless there is none or we have reserved since it began. On a slow
     /// line, a reading for each call would leave no room for the bids.
     pub fn share_reading(

@@ -2,17 +2,18 @@
 //! `docs/protocol/inputs.md`.
 
 use super::{
+    basis::Basis,
     context::{CallId, Context, Identity, Outcome, Rejection},
     fates::Fates,
     fitting::Bounds,
-    names::{NameMark, NamedRequest, Names, Naming, OrdersBySheet},
+    names::{NameMark, NamedRequest, Names, Naming, OrdersBySheet, RequestName},
     outgoing::Outgoing,
     ranges::Ranges,
     records::JournalRecord,
     register::{Register, rows_of},
     signing::{
         bids::{self, BidDraft},
-        loads::{self, PostDraft},
+        loads::{self, ChangeDraft, PostDraft},
         signer::{Signer, Signing, WindowKeys},
         withdrawals::{self, Notice},
     },
@@ -36,6 +37,9 @@ pub(crate) struct Submission {
     pub ceiling: Option<Quota>,
     pub strict_quota: Option<Quota>,
     pub naming: Option<Naming>,
+    /// A second name, by which later rounds know an equal request.
+    pub lasting_name: Option<RequestName>,
+    pub basis: Option<Basis>,
     /// For the salt of its sheets.
     pub mark: Option<NameMark>,
     /// This call and all later ones were made after the request had begun.
@@ -47,7 +51,7 @@ pub(crate) struct Submission {
 
 pub(crate) enum Content {
     Bids(WindowKeys, Vec<BidDraft>),
-    Loads(WindowKeys, Vec<PostDraft>),
+    Loads(WindowKeys, Vec<ChangeDraft>),
     Notice(SeedEpoch, Notice),
 }
 
@@ -82,14 +86,37 @@ impl Submission {
             Content::Bids(_, drafts) => drafts
                 .iter()
                 .any(|it| it.needs_version || it.bid.version > versions::RANGE),
-            Content::Loads(_, posts) => posts.iter().any(|post| post.version.is_none()),
+            Content::Loads(_, changes) => changes.iter().any(ChangeDraft::chooses),
         }
+    }
+
+    fn changes(&self) -> &[ChangeDraft] {
+        match &self.content {
+            Content::Loads(_, changes) => changes,
+            Content::Bids(..) | Content::Notice(..) => &[],
+        }
+    }
+
+    pub(super) fn posts(&self) -> impl Iterator<Item = &PostDraft> {
+        self.changes().iter().flat_map(|it| &it.post)
+    }
+
+    /// The slots that it signs in, and the loads that it is about.
+    pub(super) fn subjects(&self) -> impl Iterator<Item = Subject> {
+        let bids = match &self.content {
+            Content::Bids(_, drafts) => &drafts[..],
+            Content::Loads(..) | Content::Notice(..) => &[],
+        };
+        let changes = self.changes().iter();
+        let loads = changes.clone().flat_map(|it| &it.reference);
+        let bids = bids.iter().chain(changes.flat_map(|it| &it.bids));
+        bids.map(BidDraft::subject).chain(loads.map(Subject::load))
     }
 
     pub fn is_heavy(&self) -> bool {
         match &self.content {
             Content::Bids(_, drafts) => drafts.len() > LIGHT_ORDERS,
-            Content::Loads(_, posts) => posts.len() > LIGHT_ORDERS,
+            Content::Loads(_, changes) => changes.len() > LIGHT_ORDERS,
             Content::Notice(..) => false,
         }
     }
@@ -122,9 +149,7 @@ impl Submission {
                 fresh: Vec::new(),
                 orders_by_sheet: orders_by_sheet.clone(),
             };
-            if let Some(record) = self.keep_name(&signing, &mut register.names) {
-                context.append(self.window.round, record);
-            }
+            self.keep_names(&signing, &mut register.names, context);
             return Ok(Some(Outcome {
                 orders_by_sheet,
                 is_repeat: true,
@@ -137,16 +162,11 @@ impl Submission {
     fn signed_elsewhere(&self, register: &Register, mark: NameMark) -> Option<OrdersBySheet> {
         let sheets = register.of(self.window).taken_back.iter();
         match &self.content {
-            Content::Bids(_, drafts) => {
-                let bids = drafts.iter().map(|it| it.bid);
-                mark.find(
-                    sheets,
-                    bids.map(|it| Subject::Slot(it.auction, it.input, it.slot)),
-                )
+            Content::Bids(_, drafts) => mark.find(sheets, drafts.iter().map(BidDraft::subject)),
+            Content::Loads(_, changes) => {
+                mark.find(sheets, changes.iter().filter_map(ChangeDraft::subject))
             }
-            Content::Loads(_, posts) => {
-                mark.find(sheets, posts.iter().map(|it| Subject::load(&it.reference)))
-            }
+            Content::Notice(_, Notice::Floor) => mark.find(sheets, [Subject::Floor].into_iter()),
             Content::Notice(..) => None,
         }
     }
@@ -183,9 +203,7 @@ impl Submission {
             }
         }
 
-        if let Some(record) = self.keep_name(&signing, &mut register.names) {
-            context.append(window.round, record);
-        }
+        self.keep_names(&signing, &mut register.names, context);
         for sheet in signing.fresh {
             register.remember(&sheet);
             if let Some(first_call) = self.first_call {
@@ -268,7 +286,7 @@ impl Submission {
                 let kept = self.kept_serials.as_deref();
                 bids::sign(&mut signer, keys, drafts, kept, chosen)?
             }
-            Content::Loads(keys, posts) => loads::sign(&mut signer, keys, posts, chosen)?,
+            Content::Loads(keys, changes) => loads::sign(&mut signer, keys, changes, chosen)?,
             Content::Notice(epoch, notice) => {
                 withdrawals::sign_notice(&mut signer, self.window, *epoch, notice, chosen)?
             }
@@ -276,16 +294,20 @@ impl Submission {
         Ok(signer.signing)
     }
 
-    /// Gives the record that must come before the sheets in their journal.
-    fn keep_name(&self, signing: &Signing, names: &mut Names) -> Option<JournalRecord> {
-        let naming = self.naming?;
-        let request = Arc::new(NamedRequest {
-            naming,
-            fresh: signing.fresh.iter().map(|sheet| sheet.id).collect(),
-            orders_by_sheet: signing.orders_by_sheet.clone(),
-        });
-        names.remember(self.window.round, &request);
-        Some(JournalRecord::Named(request))
+    /// Their records must come before the sheets in the journal.
+    fn keep_names(&self, signing: &Signing, names: &mut Names, context: &mut Context) {
+        let Some(naming) = self.naming else {
+            return;
+        };
+        for name in [naming.name].into_iter().chain(self.lasting_name) {
+            let request = Arc::new(NamedRequest {
+                naming: naming.under(name),
+                fresh: signing.fresh.iter().map(|sheet| sheet.id).collect(),
+                orders_by_sheet: signing.orders_by_sheet.clone(),
+            });
+            names.remember(self.window.round, &request);
+            context.append(self.window.round, JournalRecord::Named(request));
+        }
     }
 }
 

@@ -333,8 +333,17 @@ fn post(first_call: Option<CallId>) -> Call {
         ceiling: None,
         strict_quota: None,
         naming: None,
+        lasting_name: None,
+        basis: None,
         first_call,
-        content: Content::Loads(keys, vec![post]),
+        content: Content::Loads(
+            keys,
+            vec![super::ChangeDraft {
+                reference: None,
+                post: Some(post),
+                bids: Vec::new(),
+            }],
+        ),
     }))
 }
 

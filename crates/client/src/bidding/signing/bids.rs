@@ -4,7 +4,7 @@ use super::signer::{Signer, Value, WindowKeys};
 use crate::{
     bidding::context::Rejection,
     orders::is_made_up,
-    sheet::{Origin, SheetWithValues},
+    sheet::{Origin, SheetWithValues, Subject},
 };
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
@@ -21,6 +21,12 @@ pub(crate) struct BidDraft {
     pub bid: Bid,
     pub needs_version: bool,
     pub value: Option<Value>,
+}
+
+impl BidDraft {
+    pub(in crate::bidding) fn subject(&self) -> Subject {
+        Subject::Slot(self.bid.auction, self.bid.input, self.bid.slot)
+    }
 }
 
 /// A draft that is ready for a sheet.

@@ -1,10 +1,16 @@
 //! Giving the rows of loads their versions, and putting them into sheets: rule D1 of `docs/protocol/inputs.md`.
 
-use super::signer::{Signer, Value, WindowKeys};
-use crate::{bidding::context::Rejection, sheet::Origin};
+use super::{
+    bids::BidDraft,
+    signer::{Signer, Value, WindowKeys},
+};
+use crate::{
+    bidding::context::Rejection,
+    sheet::{Origin, Subject},
+};
 use bulkhead_protocol::{
     load::{LoadRow, Offer, Reference},
-    sheet::SHEET_BYTES_MAX,
+    sheet::{Bid, SHEET_BYTES_MAX},
 };
 use std::collections::BTreeMap;
 
@@ -17,6 +23,26 @@ pub(crate) struct PostDraft {
     pub offer: Option<Offer>,
     /// One for each of the offer's inputs.
     pub terms: Vec<Value>,
+}
+
+/// A [change](crate::LoadChange) that has been checked.
+pub(crate) struct ChangeDraft {
+    pub reference: Option<Reference>,
+    pub post: Option<PostDraft>,
+    /// All their versions are still to choose.
+    pub bids: Vec<BidDraft>,
+}
+
+impl ChangeDraft {
+    pub fn chooses(&self) -> bool {
+        !self.bids.is_empty() || self.post.as_ref().is_some_and(|it| it.version.is_none())
+    }
+
+    /// One by which its sheet can be told.
+    pub(in crate::bidding) fn subject(&self) -> Option<Subject> {
+        let of_post = self.post.as_ref().map(|it| Subject::load(&it.reference));
+        self.bids.first().map(BidDraft::subject).or(of_post)
+    }
 }
 
 impl PostDraft {
@@ -36,52 +62,115 @@ impl PostDraft {
 struct Row<'a> {
     row: LoadRow,
     terms: &'a [Value],
-    /// The indexes of the posts that it carries.
+    /// The indexes of the changes that it carries.
     posts: Vec<usize>,
 }
 
-impl Row<'_> {
+/// What shares a sheet, and so has one fate.
+#[derive(Default)]
+struct Part<'a> {
+    row: Option<Row<'a>>,
+    bids: Vec<(Bid, Option<&'a Value>)>,
+    /// The index of the change that the bids are of.
+    change: Option<usize>,
+}
+
+impl Part<'_> {
+    fn terms(&self) -> impl Iterator<Item = &Value> {
+        self.row.iter().flat_map(|it| it.terms)
+    }
+
+    fn posts(&self) -> bool {
+        self.row.as_ref().is_some_and(|it| it.row.offer.is_some())
+    }
+
+    fn places_bids(&self) -> bool {
+        self.bids.iter().any(|(bid, _)| !bid.withdrawn)
+    }
+
     fn weight_bytes(&self) -> u64 {
-        let values = self.terms.iter().map(|it| &it.prepared);
-        let values_bytes: usize = values.map(|it| it.clear.len() + it.sealed.len()).sum();
-        (self.row.weight_bytes() + values_bytes) as u64
+        let values = self.terms().chain(self.bids.iter().filter_map(|it| it.1));
+        let values = values.map(|it| it.prepared.clear.len() + it.prepared.sealed.len());
+        let row_bytes = self.row.as_ref().map_or(0, |it| it.row.weight_bytes());
+        (row_bytes + self.bids.len() * size_of::<Bid>() + values.sum::<usize>()) as u64
     }
 }
 
-/// `chosen` is the origin of the sheets if some post has no version.
+/// `chosen` is the origin of the sheets if we choose some version.
 pub(in crate::bidding) fn sign(
     signer: &mut Signer,
     keys: &WindowKeys,
-    posts: &[PostDraft],
+    changes: &[ChangeDraft],
     chosen: Origin,
 ) -> Result<(), Rejection> {
-    let chooses = posts.iter().any(|post| post.version.is_none());
+    let chooses = changes.iter().any(ChangeDraft::chooses);
     let origin = if chooses { chosen } else { Origin::Given };
-    // A cancellation must not be refused with a posting for which the quota has no room.
-    let rows = new_rows(signer, keys, posts)?.into_iter();
-    let (cancellations, postings) = rows.partition(|it| it.row.offer.is_none());
-    for rows in [cancellations, postings]
-        .into_iter()
-        .flat_map(cut_into_sheets)
-    {
+    // A cancellation or a withdrawal must not be refused with something for which the quota has no room.
+    let parts = parts_of(signer, keys, changes)?.into_iter();
+    let (placing, withdrawing) = parts.partition(|it| it.posts() || it.places_bids());
+    for parts in [withdrawing, placing].into_iter().flat_map(cut_into_sheets) {
+        let rows = parts.iter().flat_map(|it| &it.row);
+        let mut bids = Vec::from_iter(parts.iter().flat_map(|it| &it.bids));
+        bids.sort_by_key(|(bid, _)| *bid);
         let mut header = signer.header(keys.window, keys.epoch);
-        header.loads = rows.iter().map(|row| row.row.clone()).collect();
-        let values = rows.iter().flat_map(|row| row.terms).map(Some);
+        header.bids = bids.iter().map(|(bid, _)| *bid).collect();
+        header.loads = rows.clone().map(|row| row.row.clone()).collect();
+        let terms = parts.iter().flat_map(Part::terms).map(Some);
+        let values = bids.iter().map(|(_, value)| *value).chain(terms);
         let sheet = signer.encrypt_and_sign(header, values, &keys.pad_keys, origin);
-        signer.carries(sheet, rows.into_iter().flat_map(|row| row.posts));
+        let mut carried = Vec::from_iter(rows.flat_map(|row| row.posts.iter().copied()));
+        let without_row = parts.iter().filter(|it| it.row.is_none());
+        carried.extend(without_row.filter_map(|it| it.change));
+        signer.carries(sheet, carried);
     }
     Ok(())
+}
+
+/// Those that have rows come first, in order of reference and version.
+fn parts_of<'a>(
+    signer: &mut Signer,
+    keys: &WindowKeys,
+    changes: &'a [ChangeDraft],
+) -> Result<Vec<Part<'a>>, Rejection> {
+    let mut amendments = BTreeMap::new();
+    for (index, change) in changes.iter().enumerate() {
+        for BidDraft { bid, value, .. } in &change.bids {
+            let slot = (bid.auction, bid.input, bid.slot);
+            let Some(version) = signer.next_in_slot(keys.window, slot, 0) else {
+                return Err(Rejection::of([index], "this slot has run out of versions"));
+            };
+            let part: &mut Part = amendments.entry(index).or_default();
+            part.bids.push((Bid { version, ..*bid }, value.as_ref()));
+            part.change = Some(index);
+        }
+    }
+    let mut parts = Vec::new();
+    for row in new_rows(signer, keys, changes)? {
+        let index = row.posts[0];
+        let is_shared =
+            row.row.offer.is_some() && amendments.get(&index).is_some_and(Part::places_bids);
+        let shared = is_shared.then(|| amendments.remove(&index)).flatten();
+        parts.push(Part {
+            row: Some(row),
+            ..shared.unwrap_or_default()
+        });
+    }
+    parts.extend(amendments.into_values());
+    Ok(parts)
 }
 
 /// The rows that need a new sheet, in order of reference and version.
 fn new_rows<'a>(
     signer: &mut Signer,
     keys: &WindowKeys,
-    posts: &'a [PostDraft],
+    changes: &'a [ChangeDraft],
 ) -> Result<Vec<Row<'a>>, Rejection> {
     let signed = signer.register.of(keys.window);
     let mut by_reference = BTreeMap::<&Reference, BTreeMap<u64, Row>>::new();
-    for (index, post) in posts.iter().enumerate() {
+    for (index, change) in changes.iter().enumerate() {
+        let Some(post) = &change.post else {
+            continue;
+        };
         let earlier = signed.load_rows(&post.reference);
         let rows = by_reference.entry(&post.reference).or_default();
         let versions = earlier.iter().map(|it| it.row.version);
@@ -119,19 +208,19 @@ fn new_rows<'a>(
 }
 
 /// Each sheet is at most about half of the largest that operators take.
-fn cut_into_sheets(rows: Vec<Row>) -> Vec<Vec<Row>> {
-    let mut sheets: Vec<Vec<Row>> = Vec::new();
+fn cut_into_sheets(parts: Vec<Part>) -> Vec<Vec<Part>> {
+    let mut sheets: Vec<Vec<Part>> = Vec::new();
     let mut sheet_bytes = 0;
-    for row in rows {
-        let row_bytes = row.weight_bytes();
+    for part in parts {
+        let part_bytes = part.weight_bytes();
         match sheets.last_mut() {
             Some(sheet) if sheet_bytes < SHEET_BYTES_MAX / 2 => {
-                sheet.push(row);
-                sheet_bytes += row_bytes;
+                sheet.push(part);
+                sheet_bytes += part_bytes;
             }
             _ => {
-                sheets.push(vec![row]);
-                sheet_bytes = row_bytes;
+                sheets.push(vec![part]);
+                sheet_bytes = part_bytes;
             }
         }
     }

@@ -1,0 +1,16 @@
+# `withdraw-all` and `disown` took a load's terms along
+
+## Who found it
+Two independent tests of the agent.
+
+## How it showed
+After `withdraw-all`, a load whose terms had been changed had none for good. After `disown` it had its old ones. Neither said so. A `disown` that got 202 never sent the folder's loads again, one that got 200 named only 20 of the others, and a named repeat of a voided bid was called saved.
+
+## The cause
+Changed terms are bids, and only rows were restored, within the request's wait.
+
+## The mend
+Both are followed by an order that signs again what this folder can read, and their notes name every other load. After a 202, a running agent does that once the disowning is saved. If it is killed before then, the request must be repeated, as its note says. A repeat of a disowned request gets 409.
+
+## The tests
+In `crates/agent/src/tests/load_orders.rs`: `withdrawing_all_bids_leaves_this_folders_terms_and_names_anothers`.
