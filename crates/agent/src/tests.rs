@@ -9,6 +9,7 @@ mod folder;
 mod groups;
 mod joining;
 mod loads;
+mod random_orders;
 mod readers;
 mod signing;
 mod standing;

@@ -6,8 +6,7 @@ use axum::{
     Router,
     body::{Body, to_bytes},
     extract::ConnectInfo,
-    http::Request,
-    response::Response,
+    http::{Request, request},
 };
 use bulkhead_primitives::Party;
 use futures::StreamExt;
@@ -42,7 +41,7 @@ pub struct Market {
     pub window: Window,
 }
 
-pub fn in_market<F: Future>(seed: u64, setup: Setup, test: impl FnOnce(Market) -> F) {
+pub fn in_market<F: Future>(seed: u64, setup: Setup, test: impl FnOnce(Market) -> F) -> F::Output {
     let setup = Setup {
         auctions: Vec::new(),
         ..setup
@@ -51,8 +50,8 @@ pub fn in_market<F: Future>(seed: u64, setup: Setup, test: impl FnOnce(Market) -
     simulation.run(|world| async {
         let exchange = Exchange::set_up(world, setup).await;
         let window = WINDOW;
-        test(Market { exchange, window }).await;
-    });
+        test(Market { exchange, window }).await
+    })
 }
 
 impl Market {
@@ -106,29 +105,41 @@ impl Market {
     }
 }
 
+/// The head of the owner's request. Its place in the order of connections is taken now.
+pub fn head(method: &str, path: &str, kind: &str) -> request::Builder {
+    Request::builder()
+        .method(method)
+        .uri(format!("/v1/{path}"))
+        .header("content-type", kind)
+        .extension(Caller::Owner)
+        .extension(None::<Site>)
+        .extension(ConnectInfo(Position::next()))
+}
+
+/// A body's type and text. A string is a CSV file.
+pub fn encode(body: Value) -> (&'static str, String) {
+    match body {
+        Value::String(file) => ("text/csv", file),
+        body => ("application/json", body.to_string()),
+    }
+}
+
 impl Folder {
-    async fn call(&self, method: &str, path: &str, kind: &str, body: String) -> Response {
-        let request = Request::builder()
-            .method(method)
-            .uri(format!("/v1/{path}"))
-            .header("content-type", kind)
-            .extension(Caller::Owner)
-            .extension(None::<Site>)
-            .extension(ConnectInfo(Position::next()));
-        let request = request.body(Body::from(body)).unwrap();
-        self.api.clone().call(request).await.unwrap()
+    /// It borrows nothing, so that it can run as a task beside other requests.
+    pub fn answer(&self, request: Request<Body>) -> impl Future<Output = (u16, Value)> + use<> {
+        let mut api = self.api.clone();
+        async move {
+            let response = api.call(request).await.unwrap();
+            let status = response.status().as_u16();
+            let body = to_bytes(response.into_body(), usize::MAX).await.unwrap();
+            (status, serde_json::from_slice(&body).unwrap())
+        }
     }
 
-    /// A string is sent as a CSV file.
     pub async fn ask(&self, method: &str, path: &str, body: Value) -> (u16, Value) {
-        let response = match body {
-            Value::String(file) => self.call(method, path, "text/csv", file),
-            body => self.call(method, path, "application/json", body.to_string()),
-        };
-        let response = response.await;
-        let status = response.status().as_u16();
-        let body = to_bytes(response.into_body(), usize::MAX).await.unwrap();
-        (status, serde_json::from_slice(&body).unwrap())
+        let (kind, text) = encode(body);
+        let request = head(method, path, kind).body(text.into());
+        self.answer(request.unwrap()).await
     }
 
     pub async fn must(&self, method: &str, path: &str, body: Value) -> Value {
@@ -160,7 +171,8 @@ impl Folder {
 
     /// What a stream sends before it falls silent.
     pub async fn stream(&self, path: &str) -> Vec<Value> {
-        let response = self.call("GET", path, "", String::new()).await;
+        let request = head("GET", path, "").body(Body::empty()).unwrap();
+        let response = self.api.clone().call(request).await.unwrap();
         assert_eq!(response.status(), 200);
         let mut frames = response.into_body().into_data_stream();
         let mut items = Vec::new();
