@@ -10,6 +10,7 @@ mod groups;
 mod joining;
 mod load_orders;
 mod loads;
+mod random_orders;
 mod readers;
 mod signing;
 mod standing;
