@@ -404,10 +404,9 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await see("#posting h2", "3 loads");
     await closeRound(visit, 1);
     await offerFile(file);
-    await see("dialog", "2 of its rows would replace a load that is live");
     await picture("repost");
-    await answer("Go back");
-    await see("#posting .outcome", "Nothing was sent.");
+    await answer("Send the file");
+    await see("#posting .outcome", "2 of 2 rows saved, with 0 new loads.");
     assert.deepEqual(await ask("rounds/2/loads"), []);
   });
 

@@ -71,7 +71,7 @@ describe("a shipper's loads", { concurrency: 2 }, () => {
     await see("#posting .outcome", "It passed over 1 load that had ended: PO-2.");
     await open(3);
     await see("#posting .fate", /^Awarded/);
-    await see("#since", "1 posting refused: load PO-1.");
+    assert.deepEqual(await ask("rounds/2/loads"), [], "a row was signed for a load that it does not change");
     await upload(file);
     await see("#posting .outcome", "It passed over 2 loads that had ended");
     for (const round of [3, 4]) {
