@@ -190,7 +190,7 @@ fn a_repeat_of_terms_tells_of_the_first() {
 
 #[test]
 fn a_repeat_of_a_file_tells_of_the_first() {
-    check(&[File, File, Bid, Repeat], &[], 1);
+    check(&[File, File, Cancel, Repeat, Repeat], &[], 1);
 }
 
 #[test]

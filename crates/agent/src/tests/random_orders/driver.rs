@@ -57,7 +57,7 @@ pub enum Trouble {
     SmallQuota,
     /// A change, or a file that is sent again, leaves out the span.
     NoSpans,
-    /// Some loads run in every second round.
+    /// Some loads run in every third round.
     Intervals,
 }
 
@@ -66,6 +66,14 @@ pub struct Mix {
     /// One that is named twice is drawn twice as often.
     pub kinds: &'static [Kind],
     pub troubles: &'static [Trouble],
+}
+
+impl Mix {
+    /// If it does not, its first loads must last to the end.
+    fn posts(&self) -> bool {
+        let posting = [Kind::Put, Kind::File, Kind::EarlyAgain];
+        posting.iter().any(|it| self.kinds.contains(it))
+    }
 }
 
 const ROUNDS: u64 = 7;
@@ -149,7 +157,10 @@ fn advised_id(request: &Request, reference: Reference) -> Option<u64> {
 impl Driver {
     async fn run(mut self) -> History {
         if !self.mix.kinds.contains(&Kind::Resume) {
-            let posting = self.posting(Form::File, REFERENCES.into());
+            let mut posting = self.posting(Form::File, REFERENCES.into());
+            if let Some(span) = posting.span.as_mut().filter(|_| !self.mix.posts()) {
+                span.last = 2 * ROUNDS;
+            }
             let request = self.request(Order::Post(posting));
             self.stage.send(request);
             self.stage.settle().await;
@@ -420,7 +431,7 @@ impl Driver {
     /// Most lose, so that loads last.
     fn price(&mut self) -> u32 {
         self.serial += 1;
-        let wins = self.chance(0.3);
+        let wins = self.chance(0.3) && self.mix.posts();
         self.serial + if wins { 0 } else { LOSING_BIDS_FROM }
     }
 
@@ -442,7 +453,11 @@ impl Driver {
         let span = Span {
             first,
             last: first + self.random.random_range(1..8),
-            every: 1 + u64::from(self.meets(Trouble::Intervals, 0.6)),
+            every: if self.meets(Trouble::Intervals, 0.6) {
+                3
+            } else {
+                1
+            },
         };
         let ended = self.latest_load(self.focus).filter(|(_, is_live)| !is_live);
         let is_change = self.latest_load(self.focus).is_some() && ended.is_none();
