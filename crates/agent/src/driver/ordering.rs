@@ -7,7 +7,8 @@
 //! 2. The agent finds out how the loads stand, by all that the party's other folders have signed.
 //! 3. The [planner](crate::model::load_plan) says what to sign.
 //! 4. That is signed at once, unless another folder has signed for the same loads since step 2. If one has, or if the sheets
-//!    come too late for their window, the order goes back to step 2.
+//!    come too late for their window, the order goes back to step 2. A late one does so only if no other request has
+//!    touched its loads meanwhile.
 //!
 //! An error means that nothing was signed. Whatever was is answered with its fate.
 
@@ -83,7 +84,8 @@ impl Bidder {
         wait: Duration,
     ) -> Result<Posted, Problem> {
         let slot = |reference| SlotId::Load(references::plain_form(reference));
-        arrival.add_slots(order.references().into_iter().map(slot));
+        let name_slots = || arrival.add_slots(order.references().into_iter().map(slot));
+        name_slots();
         let mut asked = name.map(|it| order.asked(it));
         // The first of its name may be about to try again in the next window.
         let repeat = self.answer_repeat(asked.as_ref(), wait).await?;
@@ -97,8 +99,6 @@ impl Bidder {
         }
         turn?;
 
-        // Unlike a bid, a load is for no window in particular.
-        let mut turn = Some(arrival);
         let mut late = None;
         let mut seen = None;
         loop {
@@ -108,13 +108,20 @@ impl Bidder {
             };
             let window = signed.window;
             seen = seen.or_else(|| signed.seen.take());
-            turn.take_if(|_| matches!(order, LoadOrder::Bids(_)));
+            // Receipts may be slow, and a correction that waited for them could miss the close.
+            arrival.set_slots(BTreeSet::new());
             let posted = self.await_order(signed, wait).await?;
-            if !posted.sent.is_all_late || posted.sent.repeat || turn.is_none() {
+            // Unlike a bid, a load is for no window in particular.
+            if !posted.sent.is_all_late || posted.sent.repeat || matches!(order, LoadOrder::Bids(_))
+            {
                 return Ok(posted);
             }
             let closing = self.until_closed(window);
             if self.host.timeout(TIMEOUT, closing).await.is_none() {
+                return Ok(posted);
+            }
+            name_slots();
+            if arrival.turn(Some(self.calendar().open)).await.is_err() {
                 return Ok(posted);
             }
             asked = asked.map(|it| it.after(window));

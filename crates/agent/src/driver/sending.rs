@@ -18,7 +18,7 @@ use bulkhead_primitives::Window;
 use bulkhead_protocol::{load::Reference, sheet::Refusal};
 use futures::{
     FutureExt,
-    future::{join, join_all},
+    future::{join, join_all, try_join_all},
 };
 use serde::Serialize;
 use serde_json::Value;
@@ -383,7 +383,6 @@ impl Bidder {
         let tickets = self.client.withdraw_all_named(round, name).await;
         drop((signing, arrival));
         let tickets = tickets.map_err(not_sent)?;
-        let reached = tickets.len();
         let restoring = async {
             if self.calendar().open != self.window(round, 0) {
                 return Vec::new();
@@ -391,21 +390,48 @@ impl Bidder {
             self.restore_loads(arrivals, Undoing::WithdrawAll, wait)
                 .await
         };
-        let (sent, notes) = join(self.await_saved(last, tickets, wait), restoring).await;
-        let sent = Sent { notes, ..sent? };
-        let closed_stages = usize::from(self.stages()) - reached;
-        if closed_stages > 0 {
-            self.check_none_stands_in(round, closed_stages).await?;
+        let awaiting = tickets
+            .into_iter()
+            .map(|it| self.await_saved(last, vec![it], wait));
+        let (floors, notes) = join(try_join_all(awaiting), restoring).await;
+        let mut floors = floors?;
+        // A stage whose floor was late had closed before the request.
+        while floors.len() > 1 && floors[0].is_all_late {
+            floors.remove(0);
+        }
+        let closed_stages = usize::from(self.stages()) - floors.len();
+        let Some(worst) = floors.into_iter().max_by_key(|it| it.status) else {
+            return Err(Problem::new(
+                Kind::Conflict,
+                format!("round {round} has closed"),
+            ));
+        };
+        let mut sent = Sent { notes, ..worst };
+        // This says that the open stages are withdrawn, so it must not hide any other fate.
+        if closed_stages > 0 && sent.status == BidStatus::Saved {
+            self.check_none_stands_in(round, closed_stages, &mut sent.notes)
+                .await?;
         }
         Ok(sent)
     }
 
     /// Fails if the party has a bid in one of the round's first so many stages.
-    async fn check_none_stands_in(&self, round: u64, stages: usize) -> Result<(), Problem> {
+    async fn check_none_stands_in(
+        &self,
+        round: u64,
+        stages: usize,
+        notes: &mut Vec<String>,
+    ) -> Result<(), Problem> {
         let inputs = self.interface().inputs.iter();
         let closed = inputs.filter(|it| usize::from(it.stage) < stages);
         let closed = BTreeSet::from_iter(closed.map(|it| &it.name));
-        let mut bids = self.bids(round, ListSource::Operators).await?;
+        let mut bids = match self.bids(round, ListSource::Operators).await {
+            Err(problem) if problem.is_outage() => {
+                notes.push("another device's bids may stand in a stage that has closed".into());
+                self.known_bids(round).await?
+            }
+            outcome => outcome?,
+        };
         bids.retain(|it| it.may_count() && closed.contains(&it.input));
         if bids.is_empty() {
             return Ok(());

@@ -173,6 +173,31 @@ impl View<'_> {
         self.loads.get(reference, self.unlisted)
     }
 
+    /// What is left of a live load's span. A row that takes its place must not make it run sooner.
+    fn span_left(&self, load: &Load) -> Span {
+        let is_replaced = self.loads.has_waiting_row(&load.reference, self.unlisted);
+        match load.run.filter(|_| !is_replaced) {
+            Some(run) => load.span.after_run(run.round),
+            None => load.span.clone(),
+        }
+    }
+
+    /// For a row that changes nothing but the load's terms.
+    fn post_again(&self, plan: &mut Plan, row: &Row, load: &Load) -> Result<(), Problem> {
+        let span = self.span_left(load);
+        if span
+            .last_round
+            .is_some_and(|last| last <= self.window.round)
+        {
+            return Err(conflict(&format!(
+                "bidding has closed in the last auction of load {}",
+                load.reference
+            )));
+        }
+        plan.post(row, &span, load.network.clone(), self.now)
+            .map_err(|error| Problem::in_rows("load", vec![row.complaint(error)]))
+    }
+
     /// The row that posts a load as it is, with these terms.
     fn row_like(&self, row: usize, load: &Load, terms: Terms) -> Result<Row, Problem> {
         Row::like(row, load, terms, self.interface, self.party)
@@ -226,7 +251,7 @@ impl View<'_> {
                         revived.push(&row.reference);
                     }
                     if !intent.has_whole_spans {
-                        span = span.over(&live.span, self.window.round + 1);
+                        span = span.over(&self.span_left(live), self.window.round + 1);
                     }
                 }
             }
@@ -446,7 +471,7 @@ impl View<'_> {
         // A bid rests for the load's later runs, unless a row takes that load's place.
         let is_replaced = self.loads.has_waiting_row(reference, self.unlisted);
         if open.is_none() || (is_replaced && !load.cancel_requested) {
-            plan.post_again(&row, &load, self.now)?;
+            self.post_again(&mut plan, &row, &load)?;
         }
         Ok(plan)
     }
@@ -490,7 +515,7 @@ impl View<'_> {
                     continue;
                 }
             }
-            plan.post_again(&self.row_like(bid.row, &load, terms)?, &load, self.now)?;
+            self.post_again(&mut plan, &self.row_like(bid.row, &load, terms)?, &load)?;
         }
         if !plan.posts.is_empty() {
             plan.notes.push(format!(
@@ -596,12 +621,6 @@ impl Plan {
         self.posts.push(post);
         self.rows.push(row.row);
         Ok(())
-    }
-
-    /// For a row that changes nothing but the load's terms.
-    fn post_again(&mut self, row: &Row, load: &Load, now: Time) -> Result<(), Problem> {
-        self.post(row, &load.span, load.network.clone(), now)
-            .map_err(|error| Problem::in_rows("load", vec![row.complaint(error)]))
     }
 
     fn pass_over(&mut self, reference: &Reference, reason: &str) {

@@ -42,6 +42,21 @@ impl Span {
         }
     }
 
+    /// What is left of a load's after a run. If nothing is, that run is all of it.
+    pub(super) fn after_run(&self, round: u64) -> Self {
+        let due = round.saturating_add(self.every.unwrap_or(1).into());
+        let is_over = self.last_round.is_some_and(|last| last < due);
+        Self {
+            first_round: Some(if is_over { round } else { due }),
+            last_round: if is_over {
+                Some(round)
+            } else {
+                self.last_round
+            },
+            ..self.clone()
+        }
+    }
+
     /// That of a change, with what it leaves out from the live load's. `next_round` is the first in which it can run.
     pub(super) fn over(&self, live: &Self, next_round: u64) -> Self {
         let is_ahead = |round: &u64| *round > next_round;

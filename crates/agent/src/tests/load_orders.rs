@@ -374,8 +374,8 @@ fn terms_that_leave_out_an_input_are_refused_and_those_after_the_bidding_say_so(
     let own_inputs = "
         input reserve: u8? from shipper {read: shipper, trust: shipper};
         input hours: u8? from shipper {read: shipper, trust: shipper};
-        stage confirming;";
-    let source = CONFIRMED.replace("stage confirming;", own_inputs).leak();
+        input offers";
+    let source = CONFIRMED.replace("input offers", own_inputs).leak();
     let setup = Setup {
         source,
         ..Setup::default()
@@ -426,6 +426,63 @@ fn terms_that_wait_for_a_listing_hold_up_no_other_load() {
             });
         assert_eq!(terms.0, 503);
         assert!(cancelled_after < TIMEOUT / 2, "{cancelled_after:?}");
+    });
+}
+
+#[test]
+fn terms_wait_for_no_receipts_of_the_terms_before() {
+    with_a_load(Setup::default(), async |market, office| {
+        let world = &market.exchange.world;
+        world.sleep(TIMEOUT).await;
+        market.cut_off(&office);
+        world.sleep(3 * TIMEOUT).await;
+        let began = world.now();
+        let (_, corrected_after) =
+            join!(office.ask("PUT", "loads/A/terms", terms_of(900)), async {
+                let correction = office.ask("PUT", "loads/A/terms?wait_ms=0", terms_of(500));
+                assert_eq!(correction.await.0, 202);
+                world.now().since(began)
+            });
+        assert!(corrected_after < TIMEOUT / 2, "{corrected_after:?}");
+    });
+}
+
+#[test]
+fn a_change_does_not_bring_a_loads_next_run_forward() {
+    in_market(1, Setup::default(), async |mut market| {
+        let office = market.folder(SHIPPER, "office").await;
+        let rows = file(&["A,100,900", "B,200,900"]);
+        office
+            .must("POST", "loads?every=3&last_round=9", rows)
+            .await;
+        market.close(2).await;
+        office.must("PUT", "loads/A/terms", terms_of(400)).await;
+        office.must("PUT", "loads/B", body(222, 400)).await;
+        market.close(1).await;
+        assert_eq!(sell(&mut market, &office).await, json!([]));
+        let awards = sell(&mut market, &office).await;
+        assert_eq!(awards, json!([["A", 100, 400], ["B", 222, 400]]));
+    });
+}
+
+#[test]
+fn a_withdrawal_of_all_that_is_pending_says_so_although_a_closed_stage_has_bids() {
+    let setup = Setup {
+        source: CONFIRMED,
+        ..Setup::default()
+    };
+    in_market(1, setup, async |mut market| {
+        let office = market.folder(SHIPPER, "office").await;
+        let carrier = market.folder(CARRIER, "cab").await;
+        office
+            .must("PUT", "loads/A", json!({"parameters": {"miles": 5}}))
+            .await;
+        market.close(2).await;
+        market.bid(&carrier, json!(9)).await;
+        market.close(1).await;
+        carrier.must("POST", "rounds/1/confirm", json!([0])).await;
+        market.cut_off(&carrier);
+        assert_eq!(carrier.ask("DELETE", "rounds/1/bids", NOTHING).await.0, 202);
     });
 }
 
