@@ -58,6 +58,8 @@ impl Request {
         let (method, mut path, body) = match &self.order {
             Order::Post(posting) => post(posting, &mut options),
             Order::Terms(reference, terms) => {
+                // They are meant for a waiting change too, though it has other details.
+                options.push("unusual=true".into());
                 ("PUT", format!("loads/{reference}/terms"), inputs(*terms))
             }
             Order::ReserveAsBid {

@@ -71,6 +71,13 @@ fn is_saved(request: &Request) -> bool {
     request.status() == Some(200) || (is_cancellation(request) && request.status() == Some(202))
 }
 
+/// A withdrawal of terms may have to leave the load's waiting change as it is. Its answer then says so.
+pub fn is_for_the_auction_alone(request: &Request) -> bool {
+    let error = request.field("error").as_str();
+    matches!(request.order, Order::ReserveAsBid { reserve: None, .. })
+        && error.is_some_and(|it| it.contains("for the open auction alone"))
+}
+
 fn by_code(history: &History, request: &Request) -> Claim {
     let during = request.during();
     let last_round = history.latest_round_at(during.end);
@@ -79,7 +86,7 @@ fn by_code(history: &History, request: &Request) -> Claim {
         during,
         last_round,
     };
-    if is_saved(request) {
+    if is_saved(request) || is_for_the_auction_alone(request) {
         return claim(Fate::Counts, during);
     }
     // "The agent keeps sending it", and here nothing was in its way.
@@ -104,7 +111,7 @@ fn must_know(history: &History, first: &Request, repeat: &Request) -> bool {
     let rounds =
         history.latest_round_at(repeat.during().end) - history.earliest_round_at(first.sent);
     if (first.device, first.restores) == (repeat.device, repeat.restores) {
-        let is_taken = is_saved(first) || first.status() == Some(202);
+        let is_taken = matches!(first.status(), Some(200 | 202)) || is_for_the_auction_alone(first);
         return is_taken && rounds <= ROUNDS_OF_A_NAME;
     }
     // Another folder learns of a name from the operators, who have only what was signed in full.
@@ -128,7 +135,8 @@ fn heed_name(history: &History, claims: &mut [Claim], number: usize) -> Result<(
     let is_called_repeat = request.field("repeat") == true;
     let known = (firsts.iter()).find(|it| must_know(history, &history.requests[**it], request));
     if known.is_none() && !is_called_repeat {
-        let may_be_repeat = is_cancellation(request) && !firsts.is_empty();
+        let cannot_say = is_cancellation(request) || is_for_the_auction_alone(request);
+        let may_be_repeat = cannot_say && !firsts.is_empty();
         if may_be_repeat && claims[number].fate == Fate::Counts {
             claims[number].fate = Fate::MayCount;
         }

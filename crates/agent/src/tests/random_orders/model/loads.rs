@@ -1,7 +1,7 @@
 //! All that becomes of one reference, by `docs/loads.md`.
 
 use super::{
-    claims::Fate,
+    claims::{Fate, is_for_the_auction_alone},
     search::{Rules, Turn},
 };
 use crate::tests::random_orders::history::*;
@@ -180,10 +180,9 @@ impl<'a> Model<'a> {
         whole.is_changed = true;
 
         let mut states = vec![whole.clone()];
-        // Another device may outrank either part. And a withdrawal may go alone at the quota, if the answer says so.
+        // Another device may outrank either part.
         let is_outranked = turn.is_contested && turn.claim.fate == Fate::MayCount;
-        let is_alone = change.contains(&Some(None)) && !turn.request.field("notes").is_null();
-        if is_outranked || (is_alone && self.history.has_small_quota) {
+        if is_outranked || is_for_the_auction_alone(turn.request) {
             states.push(whole.with(state.life.clone()));
         }
         if is_outranked {
