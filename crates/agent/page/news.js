@@ -62,7 +62,7 @@ export class News {
     const awarded = new Set(this.#events.flatMap(({ type, data }) => (type === "award.made" && data.reference) || []));
     // That freight has a truck, so nothing must suggest posting it again.
     const byType = Map.groupBy(this.#events, ({ type, data }) =>
-      type === "posting.refused" && awarded.has(data.reference) && data.reason?.includes("had just ended") ? LATE_CHANGE : type,
+      type === "posting.refused" && awarded.has(data.reference ?? "") && data.reason?.includes("had just ended") ? LATE_CHANGE : type,
     );
     const lines = Object.keys(KINDS).map((type) => describe(type, byType.get(type) ?? []));
     fill(this.#lines, make("strong", "New for you"), lines, this.#isCutShort && make("div.faint", "… and more."));
