@@ -404,10 +404,9 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await see("#posting h2", "3 loads");
     await closeRound(visit, 1);
     await offerFile(file);
-    await see("dialog", "2 of its rows would replace a load that is live");
     await picture("repost");
-    await answer("Go back");
-    await see("#posting .outcome", "Nothing was sent.");
+    await answer("Send the file");
+    await see("#posting .outcome", "2 of 2 rows saved, with 0 new loads.");
     assert.deepEqual(await ask("rounds/2/loads"), []);
   });
 
@@ -446,10 +445,10 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
   });
 
   test("neither a file nor the form replaces a load unasked", async (context) => {
-    const { see, ask, upload, offerFile, answer, enter, button, picture } = await shipper(context);
+    const { see, ask, offerFile, answer, enter, button, picture } = await shipper(context);
     const origins = async () => (await ask("loads")).loads.map((it) => it.parameters.origin);
     await offerFile([POSTINGS, postingRow(1, "Tulsa"), postingRow(2)]);
-    await see("dialog", "1 of its rows would replace a load that is live");
+    await see("dialog", /Replace loads that are live.*Line 2: load 1 is live with other details/);
     await picture("replace");
     await answer("Go back");
     await enter("#posting-form", { ...LOAD, ...TERMS, origin: "Waco", reference: 1 });
@@ -457,7 +456,9 @@ describe("a shipper's clicks", { concurrency: 2 }, () => {
     await see("dialog", "Replace what you have posted");
     await answer("Go back");
     assert.deepEqual(await origins(), ["Dallas, TX"]);
-    await upload([POSTINGS, postingRow(1, "Tulsa"), postingRow(2)]);
+    await offerFile([POSTINGS, postingRow(1, "Tulsa"), postingRow(2)]);
+    await answer("Replace them");
+    await answer("Send the file");
     await see("#posting h2", "2 loads");
     assert.deepEqual(await origins(), ["Dallas", "Tulsa"]);
   });

@@ -2,9 +2,14 @@
 
 use super::{Answer, Change, Shared};
 use crate::{
-    driver::{AgentContext, networks::Amendment},
+    driver::{
+        AgentContext,
+        arrivals::{Arrival, SlotId},
+        networks::Amendment,
+    },
     model::{
-        networks::{self, Found, Network, NetworkSummary, PartyList},
+        networks::{self, Found, Network, NetworkSummary},
+        party_list::PartyList,
         problem::Problem,
     },
 };
@@ -54,6 +59,9 @@ enum ChangeAnswer {
     /// A row is wrong, or a limit is reached. Nothing was done.
     #[response(status = UNPROCESSABLE_ENTITY)]
     Wrong(Problem),
+    /// Another device has changed the networks at the same time, and this one is not as asked.
+    #[response(status = CONFLICT)]
+    Overtaken(Problem),
     /// It may still be changed.
     #[response(status = GATEWAY_TIMEOUT)]
     Undecided(Problem),
@@ -102,6 +110,18 @@ async fn network(
     Ok(Json(bidder.network(&name_in(&name)?).await?))
 }
 
+/// Requests for one network are carried out in the order in which they were sent.
+async fn turn(
+    context: &AgentContext,
+    change: &Change,
+    name: &NetworkName,
+) -> Result<Arrival, Problem> {
+    let arrival = context.arrivals.add(change.position);
+    arrival.set_slots([SlotId::Network(name.clone())].into());
+    arrival.turn(None).await?;
+    Ok(arrival)
+}
+
 async fn amend(
     context: &AgentContext,
     change: Change,
@@ -110,6 +130,7 @@ async fn amend(
     body: &[u8],
 ) -> Answer<NetworkSummary> {
     let name = name_in(name)?;
+    let _turn = turn(context, &change, &name).await?;
     let bidder = context.keeper_of_networks().await?;
     let list = PartyList::read(body, change.is_csv, bidder.interface())?;
     Ok(Json(bidder.amend_network(&name, amendment, list).await?))
@@ -142,6 +163,8 @@ async fn add_to_network(
 }
 
 /// Remove parties from a network
+///
+/// A carrier number means each member that has it, also one that is revoked. `notes` names those that were not in it.
 #[utoipa::path(post, path = "/v1/networks/{name}/remove", params(NetworkPath), responses(ChangeAnswer),
     request_body(content((Vec<String> = "application/json"), (String = "text/csv"))))]
 async fn remove_from_network(
@@ -161,8 +184,14 @@ async fn remove_from_network(
 ))]
 async fn delete_network(
     State(context): Shared,
+    change: Change,
     Path(NetworkPath { name }): Path<NetworkPath>,
 ) -> Answer<Vec<NetworkSummary>> {
-    context.delete_network(&name_in(&name)?).await?;
+    let name = name_in(&name)?;
+    let turn = turn(&context, &change, &name).await?;
+    // A load that was posted earlier may be offered to it.
+    turn.let_pass(|it| matches!(it, SlotId::Load(_))).await;
+    context.delete_network(&name).await?;
+    drop(turn);
     list_networks(State(context)).await
 }
