@@ -2,8 +2,10 @@
 """Plays a market of `lane` in short rounds for as long as you like, and shows what grows.
 
 A day has a night of empty rounds, a wave of loads, and one round with five times as many. At scale 1 that is Region's flow.
-Each node is its own process, with real quotas and a cold store. Every party runs the product's client, and checks each of its results.
-It prints a line for each stretch of rounds, and fails if a sheet is refused or a result is wrong or missing. It needs Linux.
+Each node is its own process, with real quotas and a cold store. Every party runs the product's client, and each result that
+it reads is checked against the sheets that were saved. It prints a line for each stretch of rounds, each unsaved sheet, and a summary.
+It exits with 1 if a result is wrong or missing. Otherwise it exits with 3 if a planned sheet was not saved, or the players fell behind.
+It needs Linux.
 """
 import argparse
 import json
@@ -20,7 +22,10 @@ from argparse import Namespace
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
+
+import departures
+from day_results import Results
 
 ROOT = Path(__file__).resolve().parent.parent
 OPERATORS = 7
@@ -31,8 +36,8 @@ BROKERS_QUOTA = ["--slots=8", "--bids=5000", "--sheets=16"]
 FAR_AHEAD_S = 86_400
 # The operator whose nodes are watched.
 WATCHED = 1
-WAITS = ("listing_ms", "receipt_ms", "result_ms")
-COUNTS = ("loads", "rows", "expected", "right", "wrong", "woken")
+WAITS = ("listing_ms", "departure_ms", "receipt_ms", "result_ms")
+COUNTS = ("loads", "rows", "planned", "owed", "heard", "woken")
 
 Process = subprocess.Popen[str]
 
@@ -64,9 +69,10 @@ class Usage:
 
 
 class Market:
-    def __init__(self, options: Namespace, site: Path) -> None:
+    def __init__(self, options: Namespace, site: Path, player_disks: Path) -> None:
         self.options = options
         self.site = site
+        self.player_disks = player_disks
         self.processes: list[Process] = []
         self.watched: dict[str, tuple[Process, Path]] = {}
         self.players: list[Process] = []
@@ -74,7 +80,8 @@ class Market:
         self.lock = threading.Lock()
         self.counts: defaultdict[int, Counter[str]] = defaultdict(Counter)
         self.waits: defaultdict[tuple[int, str], list[int]] = defaultdict(list)
-        self.refusals: Counter[str] = Counter()
+        self.unsaved: list[departures.Sheet] = []
+        self.results = Results()
 
     def run(self, *words: str, program: str = "bulkhead") -> str:
         done = subprocess.run([self.options.binaries / program, *words], cwd=self.site, capture_output=True, text=True)
@@ -85,9 +92,11 @@ class Market:
     def admin(self, *words: str) -> None:
         self.run("admin", "--cluster=cluster.toml", *words)
 
-    def launch(self, program: str, log: str, *words: str) -> Process:
+    def launch(self, program: str, log: str, *words: str, is_player: bool = False) -> Process:
+        cores = self.options.player_cores if is_player else self.options.node_cores
+        pinning = ["taskset", "-c", cores] if cores else []
         with (self.site / f"{log}.log").open("w") as file:
-            command = [self.options.binaries / program, *words]
+            command = [*pinning, self.options.binaries / program, *words]
             self.processes.append(subprocess.Popen(command, cwd=self.site, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=file, text=True))
         return self.processes[-1]
 
@@ -128,7 +137,7 @@ class Market:
         slices = -(-rows.count("\n") // PARTIES_A_PROCESS)
         for index in range(slices):
             words = [f"--site={self.site}", f"--slices={slices}", f"--slice={index}", f"--rtt-ms={options.rtt_ms}", *["--awake"] * options.awake]
-            self.players.append(self.launch("bulkhead-lab", f"players-{index}", "day", *self.shape(), *words))
+            self.players.append(self.launch("bulkhead-lab", f"players-{index}", "day", *self.shape(), *words, f"--disks={self.player_disks}", is_player=True))
 
     def begin(self) -> float:
         """Gives when round 0 closes."""
@@ -147,8 +156,9 @@ class Market:
         for line in lines:
             tally = json.loads(line)
             with self.lock:
-                self.counts[tally["round"]].update({name: tally[name] for name in COUNTS} | {"refused": len(tally["refused"])})
-                self.refusals.update(tally["refused"])
+                self.counts[tally["round"]].update({name: tally[name] for name in COUNTS} | {"refused": len(tally["unsaved"])})
+                self.unsaved += tally["unsaved"]
+                self.results.take_in(tally)
                 for name in WAITS:
                     self.waits[tally["round"], name] += tally[name]
 
@@ -182,7 +192,7 @@ class Market:
         row["agent io"] = (after["agent"].reads_and_writes - before["agent"].reads_and_writes) // len(rounds)
         return row
 
-    def play(self, first_close: float) -> dict[str, object]:
+    def play(self, first_close: float) -> dict[str, Any]:
         options = self.options
 
         def usage_before(round_: int) -> dict[str, Usage]:
@@ -206,8 +216,12 @@ class Market:
             reader.join()
         rounds = range(options.rounds + 1)
         total = self.total(rounds)
-        summary: dict[str, object] = {name: total[name] for name in ("loads", "rows", "right", "wrong")}
-        summary |= {"missing": total["expected"] - total["right"] - total["wrong"], "refused": dict(self.refusals)}
+        summary: dict[str, Any] = {name: total[name] for name in ("loads", "rows")} | self.results.judge()
+        # The second counts the results that nobody is owed, since a sheet was refused or never signed.
+        summary |= {"missing": total["owed"] - total["heard"], "unplayed": total["planned"] - total["owed"]}
+        summary["refused"] = dict(Counter(sheet["reason"] for sheet in self.unsaved))
+        summary["refused_though_left_in_time"] = sum(map(departures.left_in_time, self.unsaved))
+        summary["players_fell_behind"] = departures.fell_behind(self.unsaved, (self.wait(rounds, "departure_ms") or 0) / 1000)
         summary |= {f"{name}_{label}": self.wait(rounds, name, part) for name in WAITS for label, part in (("p99", 0.99), ("max", 1))}
         return summary | {f"{name}_cpu_s": round(before[name].cpu_s - start[name].cpu_s, 2) for name in start}
 
@@ -231,22 +245,36 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--port", type=int, default=24_100, help="the first of a hundred on loopback")
     parser.add_argument("--binaries", type=lambda path: Path(path).resolve(), default=ROOT / "target/release")
+    parser.add_argument("--node-cores", help="for all the nodes together, as taskset takes them")
+    parser.add_argument("--player-cores", help="for the processes that play the parties")
+    parser.add_argument("--player-disks", type=Path, metavar="DIR", help="keep the parties' folders there, on a disk that no node uses or in memory")
     parser.add_argument("--folder", type=Path, help="a new folder, in which the nodes' disks and logs are kept")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     os.environ["NO_COLOR"] = "1"
     if options.folder:
         options.folder.mkdir()
-    market = Market(options, (options.folder or Path(tempfile.mkdtemp())).resolve())
+    site = (options.folder or Path(tempfile.mkdtemp())).resolve()
+    market = Market(options, site, Path(tempfile.mkdtemp(dir=options.player_disks)).resolve() if options.player_disks else site / "parties")
     try:
         market.found()
         summary = market.play(market.begin())
     finally:
         market.stop()
+        if options.player_disks:
+            shutil.rmtree(market.player_disks)
         if not options.folder:
             shutil.rmtree(market.site)
+    for sheet in market.unsaved:
+        print(json.dumps(sheet))
+    if market.unsaved:
+        print(departures.summary(market.unsaved))
+    if summary["players_fell_behind"]:
+        print(departures.FELL_BEHIND)
     print(json.dumps({"seed": options.seed, **summary}))
-    sys.exit(1 if summary["wrong"] or summary["missing"] or summary["refused"] else 0)
+    if summary["wrong"] or summary["missing"]:
+        sys.exit(1)
+    sys.exit(3 if summary["refused"] or summary["unplayed"] or summary["players_fell_behind"] else 0)
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import departures
 from cases import APART, Case
 from measure import ROOT, Refused, acceptance, count_lost, execute, make_workload
 
@@ -31,7 +32,7 @@ FAULTS = {
     "all seven restart": "--fault kill:all@{0}+1",
     "two down, a third's flushes take 4 s": f"{TWO_DOWN} --fault slow-disk:0@{{0}}",
 }
-HEAD = ["fault", "in the", "results, p99, s", "receipts, p99, s", "close moved, s", "timely bids lost"]
+HEAD = ["fault", "in the", "results, p99, s", "receipts, p99, s", "close moved, s", "bids lost that were due in time", "that had left in time", "players"]
 
 
 def play(binaries: Path, workload: Path, faults: str, out: Path) -> list[str]:
@@ -43,7 +44,10 @@ def play(binaries: Path, workload: Path, faults: str, out: Path) -> list[str]:
     if report["crashed"] or report["named"]:
         raise Refused(f"{report['crashed']} crashed, and {report['named']} were named")
     waits_ms = [report["close_to_result_ms"]["p99"], report["receipt_ms"]["p99"], report["close_moved_ms"]]
-    return [*(f"{wait_ms / 1000:.1f}" for wait_ms in waits_ms), str(count_lost(case, workload, out / "agreed"))]
+    if report["unsaved"]:
+        print(f"{faults}: {departures.of_report(report)}", file=sys.stderr)
+    lost = count_lost(case, workload, out / "agreed"), departures.rows_in(filter(departures.left_in_time, report["unsaved"]))
+    return [*(f"{wait_ms / 1000:.1f}" for wait_ms in waits_ms), *map(str, lost), "fell behind" if report["players_fell_behind"] else "kept up"]
 
 
 def read_arguments() -> argparse.Namespace:
@@ -76,7 +80,7 @@ def main() -> None:
                 return [fault, moment, *play(arguments.binaries.resolve(), workload, options, out)]
             except Refused as reason:
                 failures.append(f"{fault}, {moment}: {reason}")
-                return [fault, moment, "failed", "", "", ""]
+                return [fault, moment, "failed", *[""] * (len(HEAD) - 3)]
             finally:
                 if not arguments.keep:
                     shutil.rmtree(out, ignore_errors=True)

@@ -24,6 +24,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
+import departures
 from sampling import LOG_FILTER, SAMPLE_S, Meter, in_sessions, interface_towards, processor, read_proc, steps_in
 
 Json = dict[str, Any]
@@ -332,6 +333,8 @@ def merge(args: Namespace) -> None:
     line["cleared_a_second"] = [round(played["bids_saved"] / played["close_to_result_ms"]["p99"] * 1000) for played in whole["rounds"]]
     line["rounds"] = [{key: played[key]["p99"] for key in ("close_to_result_ms", "receipt_ms")} for played in whole["rounds"]]
     line["player_lag_ms"] = whole.get("player_lag_ms")
+    line |= {key: whole.get(key) for key in ("departure_ms", "players_fell_behind")} | {"unsaved": departures.of_report(whole)}
+    (args.folder / "unsaved.jsonl").write_text("".join(f"{json.dumps(sheet)}\n" for sheet in whole.get("unsaved", [])))
     line["operators"] = usage(operators, first, last)
     line["cpu_us_a_bid"] = round(line["operators"]["cpu_s"] / whole["bids_saved"] * 1e6, 1)
     line["machine_cpu_us_a_bid"] = round(line["operators"]["machine_cpu_s"] / whole["bids_saved"] * 1e6, 1)

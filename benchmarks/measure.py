@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 
+import departures
 import idle
 import rivals
 from cases import FAULTS, WINDOW, Case
@@ -166,6 +167,8 @@ def measure(system, case, seed, scratch, extra_traffic=""):
     report = json.loads((out / "report.json").read_text())
     check(case, options, workload, out, report)
 
+    if report.get("players_fell_behind"):
+        notes.append("players fell behind")
     close_us = next(events(out, "closes"))["close_us"]
     figures = {
         "result_ms": round(report["close_to_result_ms"]["p99"]),
@@ -194,7 +197,8 @@ def check(case, options, workload, out, report):
     lost = count_lost(case, workload, out / "agreed")
     if lost:
         waits = f"results {report['close_to_result_ms']['p99']:.0f} ms, receipts {report['receipt_ms']['p99']:.0f} ms"
-        raise Refused(f"{lost} bids that were due {case.margin_ms} ms before the close were not saved ({waits}, {report['operator_cpu_s']:.0f} CPU-s)")
+        loss = f"{lost} bids that were due {case.margin_ms} ms before the close were not saved ({waits}, {report['operator_cpu_s']:.0f} CPU-s)"
+        raise Refused(f"{loss}. {departures.of_report(report)}")
     if report["crashed"]:
         raise Refused(f"{report['crashed']} crashed")
     liars = {f"operator-{option.removeprefix('lie:')}" for option in options if option.startswith("lie:")}
@@ -276,6 +280,7 @@ def main():
         check(case, FAULTS["lying"].split(), workload, out, report)
     except Refused as reason:
         sys.exit(f"REFUSED: {reason}")
+    print(departures.of_report(report))
     waits = []
     for number, figures in enumerate(report["rounds"]):
         waits.append(figures["close_to_result_ms"]["p99"])

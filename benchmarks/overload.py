@@ -19,6 +19,8 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
+import departures
+
 ROOT = Path(__file__).resolve().parent.parent
 OPERATORS = 7
 AUCTIONS = 2_000
@@ -62,7 +64,7 @@ class Trial:
         self.bulkhead = str(options.checkout / "target/release/bulkhead")
         self.processes: list[Process] = []
         self.workers: list[Process] = []
-        self.history = Path("out/history.jsonl")
+        self.history = options.out / "history.jsonl"
 
     def launch(self, words: list[str], cores: str | None, log: str) -> Process:
         pinning = ["taskset", "-c", cores] if cores else []
@@ -80,7 +82,7 @@ class Trial:
                 node = self.launch([role, *config], options.operator_cores, f"{role}-{operator}.log")
                 if role == "worker":
                     self.workers.append(node)
-        words = ["run", str(options.checkout / "examples/tender.bh"), "workload", "--out", "out", "--cluster", "site/cluster.toml"]
+        words = ["run", str(options.checkout / "examples/tender.bh"), "workload", "--out", str(options.out), "--cluster", "site/cluster.toml"]
         if options.choose_versions:
             words.append("--choose-versions")
         self.load = self.launch([*words, "--window", str(options.window)], options.client_cores, "load.log")
@@ -123,11 +125,13 @@ def percentile(values: list[float], part: float) -> float | None:
 
 def figures(history: Path, close: float, seconds: int) -> dict[str, object]:
     """Times are in seconds from the scheduled close. Rates are those of the second half of the load."""
-    head = re.compile(rb'\{"at_us":(\d+),(?:"party":"[^"]*",)?"event":"(sent|saved|refused|resent|published|moved)"')
+    head = re.compile(rb'\{"at_us":(\d+),(?:"party":"[^"]*",)?"event":"(placed|sent|saved|refused|resent|published|moved)"')
     times: dict[str, dict[str, float]] = {"sent": {}, "saved": {}, "refused": {}}
     results: list[float] = []
     moves: set[float] = set()
     repeats = 0
+    due_us: dict[str, int] = {}
+    reasons: dict[str, str] = {}
     with open(history, "rb") as lines:
         for line in lines:
             if not (found := head.match(line)) or not line.endswith(b"\n"):
@@ -136,21 +140,36 @@ def figures(history: Path, close: float, seconds: int) -> dict[str, object]:
             at = int(found[1]) / 1e6 - close
             if event["event"] == "resent":
                 repeats += len(event["sheets"])
+            elif event["event"] == "placed":
+                due_us[event["sheet"]] = event["due_us"]
             elif event["event"] == "published":
                 results.append(at)
             elif event["event"] == "moved":
                 moves.add(round(event["moved_to_us"] / 1e6 - close, 1))
             else:
                 times[event["event"]][event["sheet"]] = at
+                if "reason" in event:
+                    reasons[event["sheet"]] = event["reason"]
     waits = [at - times["sent"][sheet] for sheet, at in times["saved"].items()]
     # A client that is itself behind sends its last sheets after the close.
     leads = [-times["sent"][sheet] for sheet in times["refused"] if times["sent"][sheet] < 0]
+    left_us = {sheet: round((close + at) * 1e6) for sheet, at in times["sent"].items() if sheet in due_us}
+    close_us = round((close + max(moves, default=0)) * 1e6)
+    unsaved = [
+        {"due_us": due_us[sheet], "left_us": at_us, "close_us": close_us, "reason": reasons.get(sheet, "undecided")}
+        for sheet, at_us in left_us.items()
+        if sheet not in times["saved"]
+    ]
+    departure_s = percentile([(at_us - due_us[sheet]) / 1e6 for sheet, at_us in left_us.items()], 0.99)
     half = seconds // 2
     return {
         **{f"{name}/s": round(sum(-half <= at < 0 for at in times[name].values()) / half) for name in ("sent", "saved")},
         **{name: len(sheets) for name, sheets in times.items()},
         "refused_though_sent_in_time": len(leads),
         "longest_lead_of_those": round(max(leads, default=0), 2),
+        "unsaved": departures.summary(unsaved),
+        "departure_p99": departure_s,
+        "players_fell_behind": departures.fell_behind(unsaved, departure_s or 0),
         "resent": repeats,
         "moves": sorted(moves),
         "receipt_p50": percentile(waits, 0.5),
@@ -170,11 +189,13 @@ def main() -> None:
     parser.add_argument("--choose-versions", action="store_true", help="have the clients choose their versions, as an agent does")
     parser.add_argument("--operator-cores", help="for all the nodes together, as taskset takes them")
     parser.add_argument("--client-cores")
+    parser.add_argument("--client-disks", type=lambda path: Path(path).resolve(), metavar="DIR", help="on a disk that no node uses, or in memory")
     parser.add_argument("--checkout", type=lambda path: Path(path).resolve(), default=ROOT, help="whose release build to run")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory(dir=options.client_disks) as out:
         os.chdir(folder)
+        options.out = Path(out) / "out"
         write_workload(options)
         trial = Trial(options)
         try:

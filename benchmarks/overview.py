@@ -4,7 +4,8 @@ import math
 import statistics
 from collections.abc import Iterable, Iterator, Sequence
 
-from phases import CORE_SHARES, MARGIN_S, RUSH_S, STEPS, Limit, Round, Use, quantile_s, rank, table
+from departures import TIMELY_LEAD_S, lead_s, left_in_time, rows_in
+from phases import CORE_SHARES, RUSH_S, STEPS, Limit, Round, Use, quantile_s, rank, table
 
 Rows = Iterator[tuple[str, str]]
 
@@ -39,13 +40,17 @@ def requests(played: Round) -> Rows:
     for key, words in {"close_to_party": "a party's results", "receipt": "a bid's receipts"}.items():
         waits = [player.figures[key] for player in played.players]
         yield f"{words}: typical, slowest 1%", seconds(quantile_s(waits, part) for part in (0.5, 0.99))
-    if slow := played.leads("slow"):
+    if slow := played.slow_leads():
         spans = itertools.pairwise([math.inf, NEAR_CLOSE_S, RUSH_S, -math.inf])
-        counts = (sum(count for lead_s, count in slow.items() if earliest > lead_s >= latest) for earliest, latest in spans)
+        counts = (sum(count for lead, count in slow.items() if earliest > lead >= latest) for earliest, latest in spans)
         words = f"bids whose receipts took over 0.5 s, due early, in the last {NEAR_CLOSE_S} s, in the last {RUSH_S} s"
         yield words, "; ".join(f"{count:,}" for count in counts)
-    unsaved = played.leads("unsaved")
-    yield f"bids unsaved; of those, due {MARGIN_S} s or more before the close", f"{unsaved.total():,}; {played.timely_unsaved():,}"
+    yield "from due to leaving its client: a typical sheet, the slowest 1%", seconds(map(played.departure_s, (0.5, 0.99)))
+    yield "the players", "**fell behind**" if played.fell_behind() else "kept up"
+    unsaved = played.unsaved()
+    due_in_time = [sheet for sheet in unsaved if (lead_s(sheet, "due") or 0) >= TIMELY_LEAD_S]
+    words = f"bids unsaved; of those, due {TIMELY_LEAD_S} s or more before the close; had left by then"
+    yield words, "; ".join(f"{rows_in(sheets):,}" for sheets in (unsaved, due_in_time, filter(left_in_time, unsaved)))
     yield "the close moved by, s", f"{played.moved_s():.1f}"
 
 

@@ -7,13 +7,14 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import departures
 from sampling import Sample
 
 Json = dict[str, Any]
 
 RUSH_S = 3
-# On separate machines, a run counts only if every bid that was due so long before the close is saved.
-MARGIN_S = 1
+# As in crates/devnet/src/report.rs.
+NOTABLE_LAG_S = 0.1
 # The limit has these too: five to agree on the bids, and one to the bidder (journal 132 and 134).
 HOPS_BESIDES_EXCHANGES = 6
 STEPS = {
@@ -165,15 +166,23 @@ class Round:
         spans = {"rush": (-float(RUSH_S), 0.0), "agreeing": (0.0, agreed), "clearing": (agreed, computed), "delivery": (computed, heard)}
         return {name: (start, end) for name, (start, end) in spans.items() if end > start}
 
-    def leads(self, kind: str) -> Counter[float]:
-        """How many bids that were "unsaved", or "slow" to get their receipts, were due so many seconds before the close."""
+    def slow_leads(self) -> Counter[float]:
+        """How many bids that were slow to get their receipts were due so many seconds before the close."""
         leads: Counter[float] = Counter()
         for player in self.players:
-            leads.update({int(micros) / 1e6: count for micros, count in player.figures.get(f"{kind}_lead", {}).items()})
+            leads.update({int(micros) / 1e6: count for micros, count in player.figures.get("slow_lead", {}).items()})
         return leads
 
-    def timely_unsaved(self) -> int:
-        return sum(count for lead_s, count in self.leads("unsaved").items() if lead_s >= MARGIN_S)
+    def unsaved(self) -> list[departures.Sheet]:
+        return [sheet for player in self.players for sheet in player.figures["unsaved"]]
+
+    def departure_s(self, part: float) -> float:
+        """From when a sheet was due until it left its client."""
+        return quantile_s([player.figures["departure"] for player in self.players], part)
+
+    def fell_behind(self) -> bool:
+        lag_s = quantile_s([player.figures["lag"] for player in self.players], 0.99)
+        return lag_s > NOTABLE_LAG_S or departures.fell_behind(self.unsaved(), self.departure_s(0.99))
 
     def moved_s(self) -> float:
         return float(max(player.figures["close_moved_us"] for player in self.players) / 1e6)
@@ -302,7 +311,9 @@ def last_players(played: Round) -> str:
 def describe(played: Round) -> Iterator[str]:
     sent, saved = (sum(player.figures[key] for player in played.players) for key in ("bids_sent", "bids_saved"))
     yield f"### Round {played.number}: {saved:,} of {sent:,} bids saved"
-    if unsaved := played.leads("unsaved"):
-        yield f"The earliest unsaved bid was due {max(unsaved):.2f} s before the close."
+    if unsaved := played.unsaved():
+        yield departures.summary(unsaved)
+    if played.fell_behind():
+        yield f"**{departures.FELL_BEHIND}**"
     for part in (phases, requests, shares, shards, last_players):
         yield part(played)

@@ -17,6 +17,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+import departures
 from sampling import hold_to, threads
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -66,7 +67,7 @@ def check(out: Path) -> str:
     oracle = ROOT / "verify/oracle/oracle.py"
     subprocess.run(["python3", "-B", oracle, out / "agreed", out / "results.jsonl"], check=True, capture_output=True)
     report = json.loads((out / "report.json").read_text())
-    return f"right results after {report['close_to_result_ms']['p99'] / 1000:.1f} s"
+    return f"right results after {report['close_to_result_ms']['p99'] / 1000:.1f} s. {departures.of_report(report)}"
 
 
 def play(args: argparse.Namespace, scratch: Path) -> None:

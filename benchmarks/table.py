@@ -26,6 +26,9 @@ def one(args: Namespace) -> None:
     if args.core_each:
         own_cores = set_cores_aside(OPERATORS * args.workers)
         environment |= {"BULKHEAD_LIGHT_THREADS": "1", "BULKHEAD_HEAVY_THREADS": "1"}
+    if args.player_cores:
+        names = [str(core) for core in sorted(os.sched_getaffinity(0))]
+        command = ["taskset", "-c", ",".join(names[-args.player_cores :]), *command, "--node-cores", ",".join(names[: -args.player_cores])]
     run = subprocess.Popen(list(map(str, command)), env=environment, stdout=sys.stderr, start_new_session=True)
     try:
         node_samples, player_samples = sample_until_done(run, own_cores)
@@ -122,6 +125,7 @@ def main() -> None:
     added.add_argument("--out", type=Path, default=ROOT / "target/table")
     added.add_argument("--workers", type=int, default=1, help="for each operator")
     added.add_argument("--core-each", action="store_true", help="hold each worker to a core of its own")
+    added.add_argument("--player-cores", type=int, metavar="N", help="give the players the last N cores, and the nodes the rest")
     added.add_argument("--lab", type=Path, default=ROOT / "target/release/bulkhead-lab")
     added.add_argument("--rule", type=Path, default=ROOT / "examples/lane.bh")
     added = ways.add_parser("many", help="from a run of large.py")

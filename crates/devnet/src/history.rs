@@ -134,7 +134,7 @@ fn shorts<'a>(digests: impl IntoIterator<Item = &'a Digest>) -> Json {
     digests.into_iter().map(short).collect()
 }
 
-fn reason(refusal: Refusal) -> String {
+pub(crate) fn reason(refusal: Refusal) -> String {
     format!("{refusal:?}")
         .chars()
         .take_while(char::is_ascii_alphabetic)

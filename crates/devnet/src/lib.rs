@@ -5,8 +5,10 @@
 //! - [`local`] is a cluster of real processes on this machine.
 //! - [`run`] puts the two together, and writes the [`history`], the [`report`], and the public
 //!   record, which [`bulkhead_audit`] checks.
+//! - [`departures`] tells a sheet that the operators refused from one that left its client too late.
 //! - [`staffing`] says how many processes a run needs to stay within the limit on open files.
 
+pub mod departures;
 pub mod history;
 pub mod local;
 pub mod play;

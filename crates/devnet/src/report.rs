@@ -1,5 +1,6 @@
 //! What a run measured.
 
+use crate::departures::{NOTABLE_DELAY, Summary, Unsaved};
 use bulkhead_protocol::circuits::Cost;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,15 @@ pub struct RunReport {
     /// beside the two waits, those measure the load generator and not the cluster.
     #[serde(default)]
     pub player_lag_ms: Percentiles,
+    /// From when a sheet was due until it left its client, signed and synced.
+    #[serde(default)]
+    pub departure_ms: Percentiles,
+    /// Whether the parties' tasks waited long for threads, or sheets left long after they were due: more than one in a
+    /// hundred, or one that was then not saved. Such a run does not show the cluster's limit.
+    #[serde(default)]
+    pub players_fell_behind: bool,
+    #[serde(default)]
+    pub unsaved: Vec<Unsaved>,
     /// The triples that all rounds used, by the workers' own word. It is too low if every worker of
     /// a shard has restarted or fetched a record.
     pub and_gates: u64,
@@ -57,6 +67,8 @@ pub struct RoundReport {
     pub receipt_ms: Percentiles,
     pub close_to_result_ms: Percentiles,
     pub close_moved_ms: f64,
+    #[serde(default)]
+    pub players_fell_behind: bool,
 }
 
 /// What all of one operator's processes took, those that were killed among them.
@@ -81,10 +93,12 @@ pub struct Figures {
     /// One sample for each party and stage.
     #[serde(default)]
     pub close_to_party: Waits,
-    /// By the clock, one sample for each bid that was not saved: how long before the close it was due.
     #[serde(default)]
-    pub unsaved_lead: Waits,
-    /// The same for each bid whose receipts took over half a second.
+    pub unsaved: Vec<Unsaved>,
+    /// By the clock, one sample for each sheet: how long after it was due it left its client.
+    #[serde(default)]
+    pub departure: Waits,
+    /// By the clock, one sample for each bid whose receipts took over half a second: how long before the close it was due.
     #[serde(default)]
     pub slow_lead: Waits,
     /// The furthest that any client was told that a close had moved.
@@ -103,10 +117,18 @@ impl Figures {
         self.receipt.add(&other.receipt);
         self.close_to_result.add(&other.close_to_result);
         self.close_to_party.add(&other.close_to_party);
-        self.unsaved_lead.add(&other.unsaved_lead);
+        self.unsaved.extend_from_slice(&other.unsaved);
+        self.departure.add(&other.departure);
         self.slow_lead.add(&other.slow_lead);
         self.lag.add(&other.lag);
         self.close_moved_us = self.close_moved_us.max(other.close_moved_us);
+    }
+
+    /// See [`RunReport::players_fell_behind`].
+    fn fell_behind(&self) -> bool {
+        self.lag.percentiles().p99 > NOTABLE_LAG_MS
+            || self.departure.percentiles().p99 > NOTABLE_DELAY.as_millis() as f64
+            || self.unsaved.iter().any(Unsaved::was_held_up)
     }
 }
 
@@ -122,6 +144,7 @@ impl RunReport {
             receipt_ms: round.receipt.percentiles(),
             close_to_result_ms: round.close_to_result.percentiles(),
             close_moved_ms: round.close_moved_us as f64 / 1000.0,
+            players_fell_behind: round.fell_behind(),
         };
         Self {
             bids_sent: all.bids_sent,
@@ -132,6 +155,9 @@ impl RunReport {
             close_to_result_ms: all.close_to_result.percentiles(),
             close_moved_ms: all.close_moved_us as f64 / 1000.0,
             player_lag_ms: all.lag.percentiles(),
+            departure_ms: all.departure.percentiles(),
+            players_fell_behind: rounds.iter().any(Figures::fell_behind),
+            unsaved: all.unsaved,
             rounds: rounds.iter().map(summary).collect(),
             ..Self::default()
         }
@@ -198,12 +224,16 @@ impl std::fmt::Display for RunReport {
                 self.close_moved_ms
             )?;
         }
-        if self.player_lag_ms.p99 > NOTABLE_LAG_MS {
+        if !self.unsaved.is_empty() {
+            write!(f, "\nsheets unsaved    {}", Summary(&self.unsaved))?;
+        }
+        if self.players_fell_behind {
             write!(
                 f,
-                "\nplayers lagged    {}, which the waits include",
-                self.player_lag_ms
+                "\nthe players fell behind, so this run does not show the cluster's limit"
             )?;
+            write!(f, "\ndue to left       {}", self.departure_ms)?;
+            write!(f, "\nwait for a thread {}", self.player_lag_ms)?;
         }
         if self.operator_cpu_s > 0.0 {
             let sent = self.operator_sent_bytes >> 20;
@@ -348,6 +378,38 @@ mod tests {
             assert_rounded_up(p99, exact(99));
             assert_rounded_up(max, exact(100));
         }
+    }
+
+    /// With one sheet that was refused as late. It was due 2 s before the close.
+    fn report_of_a_sheet_that_left(after_ms: u64) -> RunReport {
+        let due_us = bulkhead_primitives::Time::default();
+        let sheet = Unsaved {
+            party: "carrier-0".into(),
+            round: 0,
+            rows: 1,
+            due_us,
+            given_us: due_us,
+            left_us: Some(due_us + Duration::from_millis(after_ms)),
+            close_us: due_us + Duration::from_secs(2),
+            reason: "Late".into(),
+        };
+        let mut figures = Figures::default();
+        figures.unsaved.push(sheet);
+        RunReport::of(&[Figures::default(), figures])
+    }
+
+    #[test]
+    fn a_report_tells_a_refusal_from_a_sheet_that_left_late() {
+        let refused = report_of_a_sheet_that_left(5);
+        let text = refused.to_string();
+        assert!(text.contains("1 Late; 1 had left 1s or more"), "{text}");
+        assert!(!refused.players_fell_behind && !text.contains("fell behind"));
+
+        let held_up = report_of_a_sheet_that_left(1_900);
+        let text = held_up.to_string();
+        assert!(text.contains("1 Late; 0 had left 1s or more"), "{text}");
+        assert!(held_up.players_fell_behind && text.contains("fell behind"));
+        assert!(!held_up.rounds[0].players_fell_behind && held_up.rounds[1].players_fell_behind);
     }
 
     #[test]

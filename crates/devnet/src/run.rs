@@ -125,6 +125,11 @@ pub trait Director {
         host
     }
 
+    /// Where the bidders have their folders, if not beside the nodes'.
+    fn bidders_folder(&self) -> Option<PathBuf> {
+        None
+    }
+
     /// The arguments with which `player` does the same in another process, or `None` if it cannot.
     fn player_arguments(&self) -> Option<Vec<OsString>> {
         Some(Vec::new())
@@ -224,7 +229,7 @@ impl Run {
             count: self.players,
             launcher: self.launcher.clone(),
             arguments: director.player_arguments()?,
-            folder: scratch.join("bidders"),
+            folder: bidders_folder(director, scratch),
             keeps_history: true,
         })
     }
@@ -328,7 +333,7 @@ impl Run {
         director.founded(scene).await?;
 
         let interface = &self.workload.interface;
-        let bidders = scratch.join("bidders");
+        let bidders = bidders_folder(director, scratch);
         let host_of = |party| {
             let host = runtime.host(bidders.join(interface.party_name(party)));
             (party, director.bidder_host(scene, host))
@@ -433,6 +438,10 @@ impl Run {
             lines,
         })
     }
+}
+
+fn bidders_folder(director: &dyn Director, scratch: &Path) -> PathBuf {
+    (director.bidders_folder()).unwrap_or_else(|| scratch.join("bidders"))
 }
 
 impl Audience {

@@ -480,7 +480,7 @@ impl Crowd {
                     let (played, lag) = lag::measure(host, close, playing).await;
                     let (bidding, results) = played?;
                     let mut bidding = Bidding::sum(bidding);
-                    bidding.close_moved = self.delay_of(window, close).await?;
+                    bidding.note_close(close, self.delay_of(window, close).await?);
                     return Ok((
                         bidding,
                         Heard {
@@ -490,8 +490,9 @@ impl Crowd {
                         },
                     ));
                 }
-                let bidding = Bidding::sum(play.by(host.wall_clock(), bidding).await?);
+                let mut bidding = Bidding::sum(play.by(host.wall_clock(), bidding).await?);
                 let close = bidding.last_verdict.unwrap_or(host.wall_clock());
+                bidding.note_close(close, Duration::ZERO);
                 play.tell(Happening::Closes { window, at: close });
                 let admin = play.admin.clone();
                 let _closing = host.spawn(async move { admin.close(window).await });

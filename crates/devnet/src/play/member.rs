@@ -7,6 +7,7 @@
 //! results, and by the clock in its wait for receipts too.
 
 use super::{Happening, Play};
+use crate::departures::Departures;
 use anyhow::Result;
 use bulkhead_client::{Client, Config, Error};
 use bulkhead_primitives::{Party, SecretKey};
@@ -40,6 +41,7 @@ enum Presence {
 /// A running client. It stops when this and its clones are dropped.
 pub(super) struct Visit {
     pub client: Client,
+    pub departures: Departures,
     turn: Option<OwnedSemaphorePermit>,
 }
 
@@ -58,10 +60,7 @@ impl Member {
                 turns,
                 current: Mutex::default(),
             },
-            None => {
-                let client = start_client(&play, party, key).await?;
-                Presence::Resident(Arc::new(Visit { client, turn: None }))
-            }
+            None => Presence::Resident(Visit::begin(&play, party, key, None).await?),
         };
         Ok(Arc::new(Self { party, presence }))
     }
@@ -87,11 +86,8 @@ impl Member {
                     return Ok(visit);
                 }
                 let turn = turns.clone().acquire_owned().await?;
-                let client = start_client(play, self.party, SecretKey::clone(key)).await?;
-                let visit = Arc::new(Visit {
-                    client,
-                    turn: Some(turn),
-                });
+                let key = SecretKey::clone(key);
+                let visit = Visit::begin(play, self.party, key, Some(turn)).await?;
                 *current = Arc::downgrade(&visit);
                 Ok(visit)
             }
@@ -100,6 +96,21 @@ impl Member {
 }
 
 impl Visit {
+    async fn begin(
+        play: &Play,
+        party: Party,
+        key: SecretKey,
+        turn: Option<OwnedSemaphorePermit>,
+    ) -> Result<Arc<Self>> {
+        let departures = Departures::default();
+        let client = start_client(play, party, key, departures.clone()).await?;
+        Ok(Arc::new(Self {
+            client,
+            departures,
+            turn,
+        }))
+    }
+
     /// A visitor syncs its receipts before it goes, or its next client would send the sheets again.
     pub async fn wind_up(self: Arc<Self>) -> Result<()> {
         if self.turn.is_some() {
@@ -109,13 +120,20 @@ impl Visit {
     }
 }
 
-async fn start_client(play: &Play, party: Party, key: SecretKey) -> Result<Client> {
+async fn start_client(
+    play: &Play,
+    party: Party,
+    key: SecretKey,
+    departures: Departures,
+) -> Result<Client> {
     let listener = play.listener.clone();
+    let clock = play.host.clone();
     let config = Config {
         keep_rounds: 1,
         engine: Some(play.engine.clone()),
         checked: play.checked.clone(),
         observer: Some(Arc::new(move |party, event| {
+            departures.note(&event, || clock.wall_clock());
             listener(Happening::Client { party, event })
         })),
         ..Config::new(play.cluster.clone(), play.program.name.clone(), key)

@@ -7,7 +7,7 @@
 use super::{Play, Round, member::Member};
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Fate, NewLoad, Post, PostOptions};
-use bulkhead_primitives::{AuctionId, Window};
+use bulkhead_primitives::{AuctionId, Time, Window};
 use bulkhead_protocol::load::Reference;
 use bulkhead_workload::Listing;
 use futures::future::try_join_all;
@@ -109,22 +109,30 @@ pub(super) async fn post(
         if turn > play.host.now() {
             play.host.sleep_until(turn).await;
         }
+        let due = play.host.wall_clock() - play.host.now().since(turn);
         turn = turn + spacing;
-        tasks.push(play.host.spawn(post_own(member, window, posts)));
+        tasks.push(play.host.spawn(post_own(member, window, posts, due)));
     }
     try_join_all(tasks).await?;
     Ok(())
 }
 
-async fn post_own(member: Arc<Member>, window: Window, posts: Vec<Post>) -> Result<()> {
+async fn post_own(member: Arc<Member>, window: Window, posts: Vec<Post>, due: Time) -> Result<()> {
     let visit = member.visit().await?;
     let options = PostOptions {
         seen: window.round,
         name: None,
     };
     for ticket in visit.client.post(posts, options).await?.tickets {
+        let sheet = ticket.sheet;
         let fate = ticket.verdict().await?.fate;
-        ensure!(fate == Fate::Saved, "a posting was not saved: {fate:?}");
+        let delay = visit.departures.take(&sheet).map(|left| left.since(due));
+        let departure = delay.map_or("never left".into(), |it| format!("left {it:.2?} later"));
+        ensure!(
+            fate == Fate::Saved,
+            "a posting was not saved: {fate:?}. It was due at {} us, and {departure}",
+            due.unix_micros
+        );
     }
     visit.wind_up().await
 }

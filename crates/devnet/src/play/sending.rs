@@ -4,7 +4,10 @@ use super::{
     Happening, Play,
     member::{Member, Visit},
 };
-use crate::report::Figures;
+use crate::{
+    departures::{Unsaved, reason_of},
+    report::Figures,
+};
 use anyhow::{Result, bail, ensure};
 use bulkhead_client::{Error, Fate, Order, Ticket};
 use bulkhead_primitives::{AuctionId, Time, Window};
@@ -44,11 +47,12 @@ pub(super) struct Bidding {
     /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
     /// A histogram for each party would take far more memory.
     waits: Vec<(Duration, u64)>,
-    /// By the clock: how long before the close some bids were due that were not saved, and how many.
-    unsaved: Vec<(Duration, u64)>,
-    /// The same for bids whose receipts were slow.
+    unsaved: Vec<Unsaved>,
+    /// By the clock: how long after it was due each sheet left.
+    departures: Vec<Duration>,
+    /// By the clock: how long before the close some bids were due whose receipts were slow, and how many.
     slow: Vec<(Duration, u64)>,
-    pub close_moved: Duration,
+    close_moved: Duration,
     pub last_verdict: Option<Time>,
 }
 
@@ -77,8 +81,7 @@ pub(super) async fn bid(
         {
             moment.push(row);
         }
-        let bids = moment.len();
-        bidding.bids_sent += bids as u64;
+        bidding.bids_sent += moment.len() as u64;
         let mut turn = None;
         if play.chooses_versions {
             turn = Some(sequence.turn(&moment).await?);
@@ -101,9 +104,7 @@ pub(super) async fn bid(
                 let submitting = submit(due);
                 Either::Right(play.host.spawn(async move {
                     let mut settled = submitting.await?.settle().await?;
-                    let unsaved = (bids - settled.saved.len()) as u64;
                     let lead = (opens + lasts).since(due);
-                    settled.unsaved = (unsaved > 0).then_some((lead, unsaved));
                     let slow = settled.waits.iter().filter(|it| it.0 > SLOW_RECEIPTS);
                     settled.slow = slow.map(|&(_, bids)| (lead, bids)).collect();
                     Ok(settled)
@@ -118,6 +119,10 @@ pub(super) async fn bid(
     }
     for moment in under_way {
         bidding.add(moment.await?);
+    }
+    // At full speed, sheets queue on purpose.
+    if matches!(timing, BidTiming::FullSpeed) {
+        bidding.departures.clear();
     }
     Ok(bidding)
 }
@@ -164,7 +169,10 @@ struct Submitted {
     visit: Arc<Visit>,
     rows: Vec<Row>,
     tickets: Vec<Ticket>,
-    due: Time,
+    /// What is known so far of any that will not be saved.
+    blank: Unsaved,
+    /// The rows that the client would not sign.
+    rejected: Option<Unsaved>,
 }
 
 /// Sends the rows that the party may send.
@@ -178,10 +186,24 @@ async fn submit(
 ) -> Result<Submitted> {
     let visit = member.visit().await?;
     let client = &visit.client;
+    let blank = Unsaved {
+        party: play.interface().party_name(member.party),
+        round: window.round,
+        rows: 0,
+        due_us: due,
+        given_us: play.host.wall_clock(),
+        left_us: None,
+        close_us: Time::NEVER,
+        reason: String::new(),
+    };
+    let mut rejected = None;
     let tickets = loop {
         match client.replay(window, orders(&play, &rows).await).await {
             Err(Error::Orders(complaints)) => {
                 for (index, reason) in complaints.into_iter().rev() {
+                    let rejected = rejected.get_or_insert_with(|| blank.clone());
+                    rejected.rows += 1;
+                    rejected.reason.clone_from(&reason);
                     play.tell(Happening::Rejected {
                         row: rows.remove(index),
                         reason,
@@ -202,7 +224,8 @@ async fn submit(
         visit,
         rows,
         tickets,
-        due,
+        blank,
+        rejected,
     })
 }
 
@@ -248,31 +271,41 @@ struct Settled {
     sheets: u64,
     /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
     waits: Vec<(Duration, u64)>,
-    /// See [`Bidding::unsaved`].
-    unsaved: Option<(Duration, u64)>,
+    unsaved: Vec<Unsaved>,
+    departures: Vec<Duration>,
     slow: Vec<(Duration, u64)>,
     last_verdict: Option<Time>,
 }
 
 impl Submitted {
     async fn settle(self) -> Result<Settled> {
+        let due = self.blank.due_us;
         let mut settled = Settled::default();
+        settled.unsaved.extend(self.rejected);
         let mut rows: Vec<_> = self.rows.into_iter().map(Some).collect();
         for mut ticket in self.tickets {
             let carried = std::mem::take(&mut ticket.orders);
+            let sheet = ticket.sheet;
             let verdict = ticket.verdict().await?;
+            let left = self.visit.departures.take(&sheet);
+            settled.departures.extend(left.map(|it| it.since(due)));
             settled.sheets += 1;
             settled.last_verdict = settled.last_verdict.max(Some(verdict.at));
             match verdict.fate {
                 Fate::Saved => {
                     settled
                         .waits
-                        .push((verdict.at.since(self.due), carried.len() as u64));
+                        .push((verdict.at.since(due), carried.len() as u64));
                     settled
                         .saved
                         .extend(carried.into_iter().filter_map(|index| rows[index].take()));
                 }
-                Fate::Refused(_) => {}
+                Fate::Refused(_) => settled.unsaved.push(Unsaved {
+                    rows: carried.len() as u64,
+                    left_us: left,
+                    reason: reason_of(verdict.fate),
+                    ..self.blank.clone()
+                }),
                 Fate::Contested => bail!("a sheet is contested, though its party has one process"),
                 Fate::Forgotten => {
                     bail!("the operators forgot a window before a bidder had heard of its sheet")
@@ -290,6 +323,7 @@ impl Bidding {
         self.sheets_sent += moment.sheets;
         self.waits.extend(moment.waits);
         self.unsaved.extend(moment.unsaved);
+        self.departures.extend(moment.departures);
         self.slow.extend(moment.slow);
         self.last_verdict = self.last_verdict.max(moment.last_verdict);
     }
@@ -302,6 +336,7 @@ impl Bidding {
             sum.sheets_sent += part.sheets_sent;
             sum.waits.extend(part.waits);
             sum.unsaved.extend(part.unsaved);
+            sum.departures.extend(part.departures);
             sum.slow.extend(part.slow);
             sum.close_moved = sum.close_moved.max(part.close_moved);
             sum.last_verdict = sum.last_verdict.max(part.last_verdict);
@@ -309,19 +344,28 @@ impl Bidding {
         sum
     }
 
+    /// For one window, once that is over.
+    pub fn note_close(&mut self, scheduled: Time, moved_by: Duration) {
+        self.close_moved = moved_by;
+        for sheet in &mut self.unsaved {
+            sheet.close_us = scheduled + moved_by;
+        }
+    }
+
     pub fn figures(&self) -> Figures {
         let mut figures = Figures {
             bids_sent: self.bids_sent,
             sheets_sent: self.sheets_sent,
             close_moved_us: self.close_moved.as_micros() as u64,
+            unsaved: self.unsaved.clone(),
             ..Figures::default()
         };
         for &(wait, bids) in &self.waits {
             figures.bids_saved += bids;
             figures.receipt.note(wait, bids);
         }
-        for &(lead, bids) in &self.unsaved {
-            figures.unsaved_lead.note(lead, bids);
+        for &delay in &self.departures {
+            figures.departure.note(delay, 1);
         }
         for &(lead, bids) in &self.slow {
             figures.slow_lead.note(lead, bids);

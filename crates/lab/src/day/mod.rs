@@ -5,9 +5,10 @@ mod traffic;
 
 use crate::run::at_a_distance;
 use anyhow::{Context, Result};
-use bulkhead_client::{Client, Config};
+use bulkhead_client::{Client, Config, Observer};
+use bulkhead_devnet::departures::{Departures, Unsaved};
 use bulkhead_host::{Runtime, Threads, raise_open_file_limit};
-use bulkhead_primitives::Party;
+use bulkhead_primitives::{AuctionId, Party};
 use bulkhead_protocol::genesis::Cluster;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
@@ -35,6 +36,9 @@ pub struct Arguments {
     /// The cluster's folder. Without it, this prints rows for `admin admit --file`: the brokers', an empty one, and the rest
     #[arg(long)]
     site: Option<PathBuf>,
+    /// For the parties' own folders [default: `parties` in the cluster's]
+    #[arg(long)]
+    disks: Option<PathBuf>,
     /// It plays every so manyth party
     #[arg(long, default_value_t = 1)]
     slices: usize,
@@ -55,20 +59,40 @@ pub struct Arguments {
 struct Tally {
     round: u64,
     loads: usize,
-    /// How many results these parties are to get.
-    expected: usize,
-    right: usize,
-    wrong: usize,
+    /// How many results these parties would get, if every sheet of the script were saved.
+    planned: usize,
+    /// How many they are owed for the sheets that were saved.
+    owed: usize,
+    /// How many of those they got.
+    heard: usize,
+    /// Each carrier's lowest saved price in an auction, as (auction, carrier, price).
+    quotes: Vec<(AuctionId, String, u32)>,
+    results: Vec<Heard>,
     /// How many parties have read it.
     woken: usize,
     rows: usize,
-    refused: Vec<String>,
+    unsaved: Vec<Unsaved>,
+    /// From when each sheet was due until it left its client.
+    departure_ms: Vec<u32>,
     /// From the close of the round before.
     listing_ms: Vec<u32>,
     /// From when each sheet was due.
     receipt_ms: Vec<u32>,
     /// From its close.
     result_ms: Vec<u32>,
+}
+
+/// An auction's result, as one party has read it.
+#[derive(Serialize)]
+struct Heard {
+    auction: AuctionId,
+    reserve: u32,
+    /// False after an abort.
+    has_outputs: bool,
+    winner: Option<String>,
+    /// Whether the party is its shipper or its winner.
+    may_know_price: bool,
+    price: Option<u64>,
 }
 
 #[derive(Default)]
@@ -117,13 +141,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let cluster: Cluster = bulkhead::files::read_toml(&site.join("cluster.toml"))?;
     raise_open_file_limit();
     let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
+    let disks = (arguments.disks.clone()).unwrap_or_else(|| site.join("parties"));
+    // Sheets have ids of their own, so one serves every party.
+    let departures = Departures::default();
+    let observer: Observer = {
+        let departures = departures.clone();
+        let clock = runtime.host_without_disk();
+        Arc::new(move |_, event| departures.note(&event, || clock.wall_clock()))
+    };
     let start = |(party, kind), engine| {
         let config = Config {
             engine,
+            observer: Some(observer.clone()),
             keep_rounds: 1,
             ..Config::new(cluster.clone(), "lane".into(), shape.key(party))
         };
-        let host = runtime.host(site.join("parties").join(name_of(party, kind)));
+        let host = runtime.host(disks.join(name_of(party, kind)));
         Client::start(
             at_a_distance(host, Duration::from_millis(arguments.rtt_ms) / 2),
             config,
@@ -164,7 +197,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             schedule: clients[0].calendar().await.schedule(),
             dozes: !arguments.awake,
             tallies: Tallies::default(),
-            awards: Mutex::default(),
+            departures,
             traffic,
             new_loads,
         });
@@ -193,13 +226,13 @@ async fn report(day: &Day, own: &BTreeSet<Party>) -> Result<()> {
         let parties = listing
             .iter()
             .flat_map(|it| traffic.carriers(*it).chain([it.shipper]));
-        let expected = parties.filter(|it| own.contains(it)).count();
+        let planned = parties.filter(|it| own.contains(it)).count();
         let loads = listing
             .iter()
             .filter(|it| own.contains(&it.shipper))
             .count();
         day.tallies
-            .note(round, |it| (it.expected, it.loads) = (expected, loads));
+            .note(round, |it| (it.planned, it.loads) = (planned, loads));
         host.sleep_until_wall_clock(day.close_of(round) + traffic.shape.period() / 2)
             .await;
         day.tallies.print()?;

@@ -1,21 +1,25 @@
 //! What one party does all day, through a real client. Like an agent, it dozes while no round concerns it.
 
 use super::{
-    Tallies,
-    traffic::{Award, Kind, Load, Traffic},
+    Heard, Tallies,
+    traffic::{Kind, Load, Traffic},
 };
 use anyhow::{Context, Result};
 use bulkhead_client::{
-    Client, Ending, Fate, Focus, NewLoad, Opened, Order, Post, PostOptions, Ticket, WakeFor,
+    Client, Ending, Error, Fate, Focus, NewLoad, Opened, Order, Post, PostOptions, Ticket, WakeFor,
 };
+use bulkhead_devnet::departures::{Departures, Unsaved, reason_of};
 use bulkhead_host::Host;
-use bulkhead_primitives::{Party, Time, Window};
+use bulkhead_primitives::{AuctionId, Party, Time, Window};
 use bulkhead_protocol::{load::Reference, motion::Schedule};
 use futures::future::try_join;
-use parking_lot::Mutex;
 use rand::RngExt;
 use serde_json::json;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// Every sheet is due so long before its close.
 const MARGIN: Duration = Duration::from_millis(250);
@@ -24,9 +28,6 @@ const TYPING: Duration = Duration::from_secs(1);
 const SHEETS_OF_A_BROKER: usize = 3;
 const TERMS: u8 = 0;
 const OFFERS: u8 = 1;
-
-/// By round and load.
-type Awards = BTreeMap<(u64, Load), Arc<Option<Award>>>;
 
 /// What all parties of a process share.
 pub struct Day {
@@ -37,14 +38,22 @@ pub struct Day {
     pub tallies: Tallies,
     /// By the round in which they first run.
     pub new_loads: BTreeMap<Party, BTreeMap<u64, Vec<Load>>>,
-    /// Of the latest rounds.
-    pub awards: Mutex<Awards>,
+    pub departures: Departures,
 }
 
 pub struct Player {
     pub day: Arc<Day>,
     pub client: Client,
     pub kind: Kind,
+}
+
+/// One request's sheets, on their way.
+struct Given {
+    window: Window,
+    due: Time,
+    given: Time,
+    rows: usize,
+    tickets: Result<Vec<Ticket>, Error>,
 }
 
 fn load_of(parameters: &[u64]) -> Load {
@@ -67,20 +76,6 @@ impl Day {
 
     fn millis_since(&self, moment: Time) -> u32 {
         self.host.wall_clock().since(moment).as_millis() as u32
-    }
-
-    fn award(&self, round: u64, load: Load) -> Arc<Option<Award>> {
-        let mut awards = self.awards.lock();
-        while awards
-            .first_key_value()
-            .is_some_and(|((of, _), _)| of + 2 < round)
-        {
-            awards.pop_first();
-        }
-        let award = awards.entry((round, load));
-        award
-            .or_insert_with(|| self.traffic.award(round, load).into())
-            .clone()
     }
 }
 
@@ -128,24 +123,23 @@ impl Player {
             let window = self.window(round);
             let taking_part = async {
                 match self.kind {
-                    Kind::Broker | Kind::Trucker => self.bid(window).await?,
+                    Kind::Broker | Kind::Trucker => return self.bid(window).await,
                     Kind::Shipper => seen = self.client.loads_since(seen, round).await?.round,
                     Kind::Idle => {}
                 }
-                anyhow::Ok(())
+                Ok(BTreeSet::new())
             };
             let reading = async { Ok(self.client.results(window, &Focus::OWN).await?) };
-            let ((), published) = try_join(taking_part, reading).await?;
+            let (bid_in, published) = try_join(taking_part, reading).await?;
             let waited_ms = self.day.millis_since(self.day.close_of(round));
-            let right = published
-                .results
-                .iter()
-                .filter(|it| self.is_right(round, it));
-            let right = right.count();
+            let results = published.results.iter();
+            let is_owed = |it: &&Opened| self.kind == Kind::Shipper || bid_in.contains(&it.auction);
+            let owed = results.clone().filter(is_owed).count();
+            let heard = Vec::from_iter(results.map(|it| self.read(it)));
             self.day.tallies.note(round, |tally| {
                 tally.woken += 1;
-                tally.right += right;
-                tally.wrong += published.results.len() - right;
+                tally.heard += owed;
+                tally.results.extend(heard);
                 tally
                     .result_ms
                     .extend((!published.results.is_empty()).then_some(waited_ms));
@@ -155,36 +149,40 @@ impl Player {
         }
     }
 
-    fn is_right(&self, round: u64, result: &Opened) -> bool {
-        let Ending::Result { public, private } = &result.ending else {
-            return false;
-        };
-        let engine = self.client.engine();
-        let Ok(public) = engine.public(public) else {
-            return false;
-        };
+    fn name(&self) -> String {
+        let interface = self.client.engine().interface();
+        interface.party_name(self.client.party())
+    }
+
+    /// Whether it is right depends on what other processes' parties have saved, so `day.py` judges that.
+    fn read(&self, result: &Opened) -> Heard {
+        let mut outputs = None;
+        let mut price = None;
+        if let Ending::Result { public, private } = &result.ending {
+            outputs = self.client.engine().public(public).ok();
+            price = private.as_ref().and_then(|it| it.get("price")?.as_u64());
+        }
+        let winner = outputs.as_ref().and_then(|it| it["winner"].as_str());
         let load = load_of(&result.parameters);
-        let winner = public["winner"]
-            .as_str()
-            .and_then(|it| engine.interface().party_named(it));
-        let price = private.as_ref().and_then(|it| it.get("price")?.as_u64());
-        match (&*self.day.award(round, load), winner) {
-            (Some(award), Some(winner)) => {
-                let is_told = [load.shipper, winner].contains(&self.client.party());
-                award.cheapest.contains(&winner) && price == is_told.then_some(award.price.into())
-            }
-            (award, winner) => award.is_none() && winner.is_none() && price.is_none(),
+        Heard {
+            auction: result.auction,
+            reserve: self.day.traffic.terms(load).reserve,
+            has_outputs: outputs.is_some(),
+            winner: winner.map(String::from),
+            may_know_price: load.shipper == self.client.party() || winner == Some(&self.name()),
+            price,
         }
     }
 
-    async fn bid(&self, window: Window) -> Result<()> {
+    /// Gives the auctions in which it has a saved row.
+    async fn bid(&self, window: Window) -> Result<BTreeSet<AuctionId>> {
         let Day { traffic, host, .. } = &*self.day;
         let round = window.round;
         let party = self.client.party();
         self.client.await_listing(round).await;
         let listing = self.client.followed_auctions(round).await;
         if listing.is_empty() {
-            return Ok(());
+            return Ok(BTreeSet::new());
         }
         let waited_ms = self.day.millis_since(self.day.close_of(round - 1));
         self.day
@@ -192,16 +190,20 @@ impl Player {
             .note(round, |it| it.listing_ms.push(waited_ms));
         self.client.take_stock(window).await;
 
+        // Each with what it asks in all, if it can win.
         let mut orders = Vec::new();
         for (&auction, parameters) in &listing {
-            let offers = traffic.offers(round, load_of(parameters), party);
-            orders.extend((0..).zip(offers).map(|(slot, offer)| Order {
-                auction,
-                input: OFFERS,
-                slot,
-                version: None,
-                value: Some(json!(offer)),
-            }));
+            let load = load_of(parameters);
+            for (slot, offer) in (0..).zip(traffic.offers(round, load, party)) {
+                let order = Order {
+                    auction,
+                    input: OFFERS,
+                    slot,
+                    version: None,
+                    value: Some(json!(offer)),
+                };
+                orders.push((order, traffic.price(load, offer)));
+            }
         }
         let sheets = if self.kind == Kind::Broker {
             SHEETS_OF_A_BROKER
@@ -214,9 +216,14 @@ impl Player {
                 .map(<[_]>::to_vec),
         );
         if traffic.withdraws(round, party) {
-            let withdrawal = |order| Order {
-                value: None,
-                ..order
+            let withdrawal = |(order, _)| {
+                (
+                    Order {
+                        value: None,
+                        ..order
+                    },
+                    None,
+                )
             };
             requests.push(orders.into_iter().map(withdrawal).collect());
         }
@@ -228,14 +235,49 @@ impl Player {
         let mut moments = Vec::from_iter((0..requests.len()).map(moment));
         moments.sort_unstable();
         let mut waiting = Vec::new();
-        for (orders, due) in requests.into_iter().zip(moments) {
+        for (request, due) in requests.into_iter().zip(moments) {
+            let prices = request
+                .iter()
+                .map(|(it, price)| ((it.auction, it.slot), *price));
+            let prices = Vec::from_iter(prices);
+            let orders = request.into_iter().map(|(order, _)| order).collect();
             host.sleep_until_wall_clock(due).await;
-            waiting.push((self.client.submit(window, orders).await?, due));
+            let given = Given {
+                window,
+                due,
+                given: host.wall_clock(),
+                rows: prices.len(),
+                tickets: self.client.submit(window, orders).await,
+            };
+            waiting.push((given, prices));
         }
-        for (tickets, due) in waiting {
-            self.await_receipts(round, tickets, due).await?;
+        let mut standing = BTreeMap::new();
+        for (given, prices) in waiting {
+            let saved = self.await_receipts(given).await?;
+            standing.extend(saved.into_iter().map(|index| prices[index]));
         }
-        Ok(())
+        Ok(self.note_quotes(round, standing))
+    }
+
+    /// `standing` has the last saved price in each auction and slot. Gives those auctions.
+    fn note_quotes(
+        &self,
+        round: u64,
+        standing: BTreeMap<(AuctionId, u8), Option<u32>>,
+    ) -> BTreeSet<AuctionId> {
+        let mut prices = BTreeMap::<AuctionId, Vec<u32>>::new();
+        for ((auction, _), price) in standing {
+            prices.entry(auction).or_default().extend(price);
+        }
+        let name = self.name();
+        let quote = |(auction, prices): (&AuctionId, &Vec<u32>)| {
+            Some((*auction, name.clone(), *prices.iter().min()?))
+        };
+        self.day.tallies.note(round, |tally| {
+            tally.owed += prices.len();
+            tally.quotes.extend(prices.iter().filter_map(quote));
+        });
+        prices.into_keys().collect()
     }
 
     async fn post_loads(&self) -> Result<()> {
@@ -270,26 +312,69 @@ impl Player {
                 seen: round,
                 name: None,
             };
-            let posted = self.client.post(posts, options).await?;
-            self.await_receipts(round, posted.tickets, due).await?;
+            let given = host.wall_clock();
+            let posted = self.client.post(posts, options).await;
+            // A posting that is signed after the close goes into the next window.
+            let window = posted.as_ref().map_or(self.window(round), |it| it.window);
+            let given = Given {
+                window,
+                due,
+                given,
+                rows: loads.len(),
+                tickets: posted.map(|it| it.tickets),
+            };
+            for index in self.await_receipts(given).await? {
+                for run in window.round + 1..=round + traffic.runs_of(loads[index]) {
+                    self.day.tallies.note(run, |tally| tally.owed += 1);
+                }
+            }
         }
         Ok(())
     }
 
-    async fn await_receipts(&self, round: u64, tickets: Vec<Ticket>, due: Time) -> Result<()> {
+    /// Gives the indexes of the rows that were saved.
+    async fn await_receipts(&self, request: Given) -> Result<Vec<usize>> {
+        let Given { window, due, .. } = request;
+        let note_unsaved = async |rows: usize, left_us, reason| {
+            let moved = self.client.moved_close(window).await?;
+            let unsaved = Unsaved {
+                party: self.name(),
+                round: window.round,
+                rows: rows as u64,
+                due_us: due,
+                given_us: request.given,
+                left_us,
+                close_us: moved.unwrap_or(self.day.close_of(window.round)),
+                reason,
+            };
+            let tallies = &self.day.tallies;
+            tallies.note(window.round, |tally| tally.unsaved.push(unsaved));
+            anyhow::Ok(())
+        };
+        let tickets = match request.tickets {
+            Err(Error::Orders(mut complaints)) => {
+                note_unsaved(request.rows, None, complaints.swap_remove(0).1).await?;
+                Vec::new()
+            }
+            tickets => tickets?,
+        };
+        let mut saved = Vec::new();
         for ticket in tickets {
-            let rows = ticket.orders.len();
+            let sheet = ticket.sheet;
+            let rows = ticket.orders.clone();
             let verdict = ticket.verdict().await?;
-            self.day.tallies.note(round, |tally| {
-                tally.rows += rows;
-                tally
-                    .receipt_ms
-                    .push(verdict.at.since(due).as_millis() as u32);
-                tally
-                    .refused
-                    .extend((verdict.fate != Fate::Saved).then(|| format!("{:?}", verdict.fate)));
+            let left = self.day.departures.take(&sheet);
+            let millis_until = |moment: Time| moment.since(due).as_millis() as u32;
+            self.day.tallies.note(window.round, |tally| {
+                tally.rows += rows.len();
+                tally.receipt_ms.push(millis_until(verdict.at));
+                tally.departure_ms.extend(left.map(millis_until));
             });
+            match verdict.fate {
+                Fate::Saved => saved.extend(rows),
+                fate => note_unsaved(rows.len(), left, reason_of(fate)).await?,
+            }
         }
-        Ok(())
+        Ok(saved)
     }
 }

@@ -4,7 +4,7 @@
 use bulkhead_primitives::{Digest, Party, SecretKey};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Serialize;
-use std::{collections::BTreeMap, f64::consts::PI, ops::Range, time::Duration};
+use std::{f64::consts::PI, ops::Range, time::Duration};
 
 // Region, of which the rest is a scale.
 const BROKERS: f64 = 40.0;
@@ -75,13 +75,6 @@ pub struct Offer {
     linehaul: u32,
     fuel: u16,
     transit: u8,
-}
-
-/// What an auction must come to, if it is awarded.
-pub struct Award {
-    /// A lot chooses among them.
-    pub cheapest: Vec<Party>,
-    pub price: u32,
 }
 
 pub struct Traffic {
@@ -251,25 +244,10 @@ impl Traffic {
         carrier.number >= self.brokers && random.random_ratio(1, WITHDRAWAL_ODDS)
     }
 
-    /// The rule once more, in plain words and with nothing of the product's.
-    pub fn award(&self, round: u64, load: Load) -> Option<Award> {
-        let terms = self.terms(load);
-        let mut prices = BTreeMap::new();
-        for carrier in self.carriers(load).filter(|it| !self.withdraws(round, *it)) {
-            let offers = self.offers(round, load, carrier).into_iter();
-            let in_time = offers.filter(|it| it.transit <= terms.max_transit);
-            let price_of = |it: Offer| it.linehaul + u32::from(it.fuel) * u32::from(load.miles);
-            prices.extend(in_time.map(price_of).min().map(|price| (carrier, price)));
-        }
-        let mut rising = Vec::from_iter(prices.values().copied());
-        rising.sort_unstable();
-        let best = *rising.first().filter(|it| **it <= terms.reserve)?;
-        prices.retain(|_, price| *price == best);
-        Some(Award {
-            cheapest: prices.into_keys().collect(),
-            price: rising
-                .get(1)
-                .map_or(terms.reserve, |it| terms.reserve.min(*it)),
-        })
+    /// What an offer asks in all. `None` if it is too slow for the load. With `benchmarks/day_results.py`, this is the
+    /// rule once more, with nothing of the product's.
+    pub fn price(&self, load: Load, offer: Offer) -> Option<u32> {
+        let is_in_time = offer.transit <= self.terms(load).max_transit;
+        is_in_time.then(|| offer.linehaul + u32::from(offer.fuel) * u32::from(load.miles))
     }
 }

@@ -40,6 +40,10 @@ const STALL_LEAD: Duration = Duration::from_millis(500);
 pub struct FaultInjector {
     /// From the third round on.
     pub shard_counts: Vec<u16>,
+    /// The cores to which the nodes are held, as `taskset` takes them.
+    pub node_cores: Option<String>,
+    /// For the bidders' folders, on a disk that no node uses.
+    pub bidders_folder: Option<TempDir>,
     faults: Vec<Fault>,
     /// Those of a node that no fault has struck.
     conditions: Conditions,
@@ -90,6 +94,8 @@ impl FaultInjector {
     pub fn new(faults: Vec<Fault>, conditions: Conditions) -> Result<Self> {
         let injector = Self {
             shard_counts: Vec::new(),
+            node_cores: None,
+            bidders_folder: None,
             faults,
             conditions,
             folder: TempDir::new()?,
@@ -112,8 +118,13 @@ impl FaultInjector {
     pub fn launcher(&self, kernels: Option<Cpu>) -> Result<Launcher> {
         let executable = std::env::current_exe()?;
         let folder = self.folder.path().to_owned();
+        let node_cores = self.node_cores.clone();
         Ok(std::sync::Arc::new(move |node, arguments| {
             let mut command = Command::new(&executable);
+            if let (Some(_), Some(cores)) = (node, &node_cores) {
+                command = Command::new("taskset");
+                command.args(["--cpu-list", cores]).arg(&executable);
+            }
             command.args(arguments);
             if let Some(orders) = node.map(|node| folder.join(file_name(node))) {
                 // This fails if the node has orders of its own by now. If it fails otherwise, so
@@ -471,6 +482,10 @@ impl Director for FaultInjector {
             host = Impairment::distant_bidder(&host, self.conditions.delay);
         }
         host
+    }
+
+    fn bidders_folder(&self) -> Option<PathBuf> {
+        Some(self.bidders_folder.as_ref()?.path().into())
     }
 
     fn player_arguments(&self) -> Option<Vec<OsString>> {

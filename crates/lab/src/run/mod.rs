@@ -16,7 +16,7 @@ mod wire;
 
 pub use node::{Misconduct, ORDERS_VARIABLE, Orders};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bulkhead::commands::{player, run as product};
 use bulkhead_host::Host;
 use bulkhead_mpc_core::Cpu;
@@ -24,7 +24,7 @@ use clap::error::ErrorKind;
 use director::FaultInjector;
 use fault::{Fault, Kind, Start};
 use impairment::{Conditions, Impairment};
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 /// Plays a workload on a cluster of real processes, as `bulkhead run` does, while faults strike.
 #[derive(Debug, clap::Args)]
@@ -60,6 +60,17 @@ pub struct Arguments {
     /// at hand]
     #[arg(long, value_name = "NAME", conflicts_with = "cluster", value_parser = node::kernels)]
     kernels: Option<Cpu>,
+    /// Hold the nodes to these cores, such as 0-19. Start the run under `taskset` with the others, which
+    /// the players then have to themselves
+    // With the next, it gains a run in which a busy cluster cannot hold up the players. Both are off
+    // because only the caller knows which cores and disks are free. Turn them on to look for the
+    // cluster's limit (journal 5051).
+    #[arg(long, value_name = "LIST", conflicts_with = "cluster")]
+    node_cores: Option<String>,
+    /// Keep the bidders' folders in this one while the run lasts. It should be on another disk than
+    /// --out, or in memory
+    #[arg(long, value_name = "DIR")]
+    player_disks: Option<PathBuf>,
 }
 
 fn fault_help() -> String {
@@ -81,6 +92,8 @@ pub fn run(
         mbit,
         quic,
         kernels,
+        node_cores,
+        player_disks,
     }: Arguments,
 ) -> Result<()> {
     let options = &mut product.options;
@@ -108,6 +121,9 @@ pub fn run(
     };
     let mut injector = FaultInjector::new(faults, conditions)?;
     injector.shard_counts = reshard;
+    injector.node_cores = node_cores;
+    let folder = player_disks.map(tempfile::tempdir_in).transpose();
+    injector.bidders_folder = folder.context("cannot use --player-disks")?;
     product::run_with(product, injector.launcher(kernels)?, &injector)?;
     for Fault { kind, target, .. } in injector.unused() {
         tracing::warn!(fault = ?kind, ?target, "the run was over before this fault's time");
