@@ -175,7 +175,7 @@ Once the operators have carried the cluster over, run `bulkhead refound bidder F
 
 ### Mended
 
-- Overload no longer stops the exchange, though it [can still move a close](docs/known-issues.md).
+- Overload no longer stops the exchange, though it [can still move a close](../README.md#known-issues).
 - Admitting many parties no longer shrinks the quotas of those who trade.
 - Two agents of one party no longer use up its quota by drawing on it at the same moment.
 - Two readers of an old window no longer get each other's auctions.

@@ -9,6 +9,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -44,10 +45,11 @@ def goes_as_expected(script):
     if needed and needed not in os.environ:
         print(f"{name}: skipped, since {needed} is not set\n", end="", flush=True)
         return True
+    start = time.monotonic()
     code, output = run(script)
     # Python exits with 1 for any exception, so the code alone does not show the bug.
     if code == BUG_SHOWS and re.search(header(script, "Open"), output):
-        print(f"{name}: expected failure\n", end="", flush=True)
+        print(f"{name}: expected failure, after {time.monotonic() - start:.0f} s\n", end="", flush=True)
         return True
     print(f"{name}: DID NOT SHOW ITS BUG, and exited with {code}:\n{output}\n", end="", flush=True)
     return False
