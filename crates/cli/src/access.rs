@@ -142,16 +142,22 @@ impl Operators {
         )
     }
 
-    /// Gives `None` for each operator that does not answer.
+    /// As [`Self::survey`], but it fails if no operator answers.
     pub fn ask(&self, request: &Request) -> Result<BTreeMap<OperatorId, Option<Status>>> {
-        let (runtime, admin) = self.access.connect()?;
-        let asked = admin.operators();
-        let mut answers = runtime.block_on(admin.survey(request, asked.len(), self.timeout));
+        let answers = self.survey(request)?;
         ensure!(
-            !answers.is_empty(),
+            answers.values().any(Option::is_some),
             "no operator answers {}",
             self.why_silent()
         );
+        Ok(answers)
+    }
+
+    /// Gives `None` for each operator that does not answer.
+    pub fn survey(&self, request: &Request) -> Result<BTreeMap<OperatorId, Option<Status>>> {
+        let (runtime, admin) = self.access.connect()?;
+        let asked = admin.operators();
+        let mut answers = runtime.block_on(admin.survey(request, asked.len(), self.timeout));
         Ok(asked
             .iter()
             .map(|operator| (*operator, answers.remove(operator)))

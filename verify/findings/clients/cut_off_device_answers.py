@@ -1,4 +1,4 @@
-# Open: BUG: a true id got 422
+# Open: an empty list of awards passed for whole
 """A device is cut off for twelve rounds. A program that fails over to it gives the id of the last event that it had from the other
 device, and is told with 422 that the id is of an earlier release or another market, and to start again from 0. The list of awards
 is given as whole, with 200 and `has_all_awards`, though it lacks one. When the line is back, the webhook never hears of a lost bid.

@@ -18,7 +18,7 @@ def play(is_control):
     market.must_send(market.shipper, "PUT", "loads/PO-1?every=3&last_round=40", {"parameters": {"miles": 500}, "inputs": terms(1000)})
     market.close()
     runs = {}
-    while market.round < 12:
+    while market.round < 15:
         state = market.shipper.get("loads/PO-1")["state"]
         if state == ("open" if is_control else "waiting"):
             market.send(market.shipper, "PUT", "loads/PO-1/terms", terms(1000 + market.round))

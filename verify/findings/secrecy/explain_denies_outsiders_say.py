@@ -21,10 +21,12 @@ def case(m):
     m.up("examples/freight.bh", "freight")
     m.shipper("shipper-0", "network", "add", "trusted", "carrier-0", "carrier-1")
     winners = []
-    for round, outsider_bids in [(1, False), (3, not CONTROL)]:
-        rows = "".join(f"{name}{round},{network},Norfolk,Dallas,100,2099-01-01,Van,1000,900.00,48\n" for name, network in [("A", ""), ("B", "trusted")])
-        m.shipper("shipper-0", "add", m.write("loads.csv", HEAD + rows), "--first-round", round)
-        m.close()
+    for round, outsider_bids in [(2, False), (5, not CONTROL)]:
+        # The open load is posted a round sooner, so that it comes first and takes the only truck.
+        for name, network in [("A", ""), ("B", "trusted")]:
+            row = f"{name}{round},{network},Norfolk,Dallas,100,2099-01-01,Van,1000,900.00,48\n"
+            m.shipper("shipper-0", "add", m.write("loads.csv", HEAD + row), "--first-round", round)
+            m.close()
         m.bid("carrier-0", round, "fleet", 0, {"trucks": 1})
         m.bid("carrier-0", round, "offers", 0, offer("500"))
         m.bid("carrier-0", round, "offers", 1, offer("500"))

@@ -27,9 +27,18 @@ pub struct Arguments {
 pub fn run(Arguments { codes, operators }: Arguments) -> Result<()> {
     let codes = BTreeSet::from_iter(codes);
     let deadline = Instant::now() + TIME_MAX;
+    let mut has_told_of_silence = false;
     while Instant::now() < deadline {
-        let answers = operators.ask(&Request::Found(codes.clone()))?;
+        let answers = operators.survey(&Request::Found(codes.clone()))?;
         let statuses = Vec::from_iter(answers.into_values().flatten());
+        // A node that is silent for a moment may be founding the cluster on this very request.
+        if statuses.is_empty() && !has_told_of_silence {
+            eprintln!(
+                "Still waiting, though no operator has answered {}.",
+                operators.why_silent()
+            );
+            has_told_of_silence = true;
+        }
         for own in statuses.iter().filter_map(|status| status.founding_code) {
             ensure!(
                 codes.contains(&own),
