@@ -23,6 +23,7 @@ Such an operator no longer extends the quorum's stretch. The rest is the old mac
 So the four rules against a last look stand. Doubt moves the close for everybody and admits no sheet. Only workers' observations count. Moves take three reports, and end. No share leaves before every shard is agreed.
 
 No message changed. A worker of the last release never signs a report for such a silence, so with three of those up, the close stands as it did.
+On real processes the freeze moved the close, and the bid counted, with three or four new workers among the last five. With one, the round ended and the bid was lost as before.
 
 ## What the model found
 

@@ -1,17 +1,9 @@
 #!/usr/bin/env bash
 # Two operators are down. Three more workers stand still for 1.6 s across the close. A bid reaches their machines meanwhile, over
 # a second before the close, and another request follows it just after the close. The bid must count.
-#
-# EARLIER lists operators that run the binary OLD_B.
 . "$(dirname "$0")/lib.sh"
 site
-for n in {0..6}; do
-    binary=$B
-    [[ " $EARLIER " != *" $n "* ]] || binary=$OLD_B
-    B=$binary start $n control
-    B=$binary start $n 0
-done
-eventually 60 $B status || exit 2
+up || exit 2
 lane || exit 2
 agent() { curl -sS --unix-socket carrier-0/agent.sock "http://agent/v1/$1" "${@:2}"; }
 $B agent carrier-0 &>/dev/null &
