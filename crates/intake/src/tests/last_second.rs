@@ -54,14 +54,17 @@ fn two_cheaters_cannot_deny_the_standstills_of_three_that_end_one_by_one() {
     assert!(moved >= 3.0, "{moved}");
 }
 
-/// Operator 0 was silent in the last second, and so were two of those who denied that this mattered.
+/// Operator 0 has missed the close by a cut. Two of those who denied that this mattered then miss it too.
 #[test]
 fn nor_do_denials_count_whose_senders_have_stood_still_since() {
     let mut scene = Scene::new();
     scene.has_cheaters = true;
     let moved = scene.run(|scene| {
-        scene.stop(0..1, &(-2.9..-1.5));
+        scene.cut_off = scene.is_in(&(-2.9..-1.5)).then_some(OperatorId(0));
         scene.stop(1..3, &(-1.0..0.3));
+        // Its seal would give the cheaters their third denial.
+        let has_closed = scene.bench.nodes[0].intake.is_closed();
+        assert!(!has_closed || scene.time() >= 3.0, "it has closed too soon");
     });
     assert!(moved >= 3.0, "{moved}");
 }

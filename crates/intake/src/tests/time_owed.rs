@@ -14,6 +14,8 @@ pub(super) struct Scene {
     submitted: VecDeque<(f64, MoveClose)>,
     /// Operators 5 and 6 say that nothing is owed, that there was no outage, and that they lag without end.
     pub has_cheaters: bool,
+    /// What it and its peers send each other at a tick is lost.
+    pub cut_off: Option<OperatorId>,
 }
 
 impl Scene {
@@ -24,6 +26,7 @@ impl Scene {
             log_delay: 0.0,
             submitted: VecDeque::new(),
             has_cheaters: false,
+            cut_off: None,
         }
     }
 
@@ -54,6 +57,9 @@ impl Scene {
             faults(self);
             (0..7).for_each(|operator| self.tick(operator));
             self.cheat();
+            if let Some(cut_off) = self.cut_off {
+                (self.bench.in_flight).retain(|(from, to, _)| ![*from, *to].contains(&cut_off));
+            }
             self.bench.deliver();
             let time = self.time();
             while let Some((_, wanted)) = self.submitted.pop_front_if(|(due, _)| *due <= time) {
