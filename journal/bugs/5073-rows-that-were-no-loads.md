@@ -8,6 +8,8 @@
 
 **Mend.** A file is refused for a row whose label or sums make it a total, and for a reference that is an exponent, a formatted number, an error value or a formula. To read `88214.0` as 88214 was rejected: a load may already be live under the longer form, and would then be posted twice. A row that withdraws is spared, so that such a load can be cancelled.
 
-The reader sees one file, so it cannot tell that `123` was `00123`, or that `1-Mar` was `3-1`.
+The reader sees one file, so it is the planner that doubts `123` after `00123`. Nothing tells that `1-Mar` was `3-1`.
 
 **Tests.** `a_row_of_totals_is_no_load` and `a_reference_that_a_spreadsheet_has_changed_is_refused`.
+
+**Cost.** None that showed. An agent read a file of 50,000 loads in 530 to 660 ms of processor time, against 530 to 610 ms before, in three runs each on a busy machine with a development build.
