@@ -377,9 +377,9 @@ impl View<'_> {
             (true, true) => Ok(Verdict::Sign(Some(load.into()))),
             (false, false) => Ok(Verdict::Unseen),
             (false, true) => Err(Problem::new(
-                Kind::Unavailable,
+                Kind::Outdated,
                 format!(
-                    "nothing was sent, because what another device has sent for load {reference} is not saved yet"
+                    "nothing was sent, because what another device has sent for load {reference} is not saved yet; send it again"
                 ),
             )),
         }
