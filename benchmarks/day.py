@@ -219,6 +219,7 @@ class Market:
         summary: dict[str, Any] = {name: total[name] for name in ("loads", "rows")} | self.results.judge()
         # The second counts the results that nobody is owed, since a sheet was refused or never signed.
         summary |= {"missing": total["owed"] - total["heard"], "unplayed": total["planned"] - total["owed"]}
+        summary["missing_in_rounds"] = [round_ for round_ in rounds if self.counts[round_]["owed"] != self.counts[round_]["heard"]]
         summary["refused"] = dict(Counter(sheet["reason"] for sheet in self.unsaved))
         summary["refused_though_left_in_time"] = sum(map(departures.left_in_time, self.unsaved))
         summary["players_fell_behind"] = departures.fell_behind(self.unsaved, (self.wait(rounds, "departure_ms") or 0) / 1000)
@@ -272,7 +273,7 @@ def main() -> None:
     if summary["players_fell_behind"]:
         print(departures.FELL_BEHIND)
     print(json.dumps({"seed": options.seed, **summary}))
-    if summary["wrong"] or summary["missing"]:
+    if summary["wrong"] or summary["missing_in_rounds"]:
         sys.exit(1)
     sys.exit(3 if summary["refused"] or summary["unplayed"] or summary["players_fell_behind"] else 0)
 
