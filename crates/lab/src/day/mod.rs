@@ -24,6 +24,8 @@ use std::{
 use traffic::{Kind, Shape, Traffic};
 
 const STARTING_AT_ONCE: usize = 32;
+/// A result that has not come so long after the last close is taken for missing.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Plays some parties of a day of short rounds, for `benchmarks/day.py`
 ///
@@ -106,12 +108,14 @@ impl Tallies {
         }));
     }
 
-    fn print(&self) -> Result<()> {
+    /// Gives how many more results these lines owe than they have heard, up to that round.
+    fn print(&self, last_round: u64) -> Result<isize> {
         let tallies = mem::take(&mut *self.0.lock());
         for tally in tallies.values() {
             println!("{}", serde_json::to_string(tally)?);
         }
-        Ok(())
+        let counted = tallies.range(..=last_round).map(|(_, tally)| tally);
+        Ok(counted.map(|it| it.owed as isize - it.heard as isize).sum())
     }
 }
 
@@ -218,10 +222,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
-/// Ends a period after the last close.
+/// Ends a period after the last close, or later if results are still owed.
 async fn report(day: &Day, own: &BTreeSet<Party>) -> Result<()> {
     let Day { traffic, host, .. } = day;
-    for round in 1..=traffic.shape.rounds {
+    let last_round = traffic.shape.rounds;
+    let mut unheard = 0;
+    for round in 1..=last_round {
         let listing = traffic.listing(round);
         let parties = listing
             .iter()
@@ -235,8 +241,13 @@ async fn report(day: &Day, own: &BTreeSet<Party>) -> Result<()> {
             .note(round, |it| (it.planned, it.loads) = (planned, loads));
         host.sleep_until_wall_clock(day.close_of(round) + traffic.shape.period() / 2)
             .await;
-        day.tallies.print()?;
+        unheard += day.tallies.print(last_round)?;
     }
-    host.sleep(traffic.shape.period() / 2).await;
-    day.tallies.print()
+    loop {
+        host.sleep(traffic.shape.period() / 2).await;
+        unheard += day.tallies.print(last_round)?;
+        if unheard <= 0 || host.wall_clock() > day.close_of(last_round) + PATIENCE {
+            return Ok(());
+        }
+    }
 }

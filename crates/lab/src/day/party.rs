@@ -105,6 +105,16 @@ impl Player {
         }
     }
 
+    /// The first round from this one on in which one of the party's loads is to run.
+    fn next_own_run(&self, from: u64) -> Option<u64> {
+        let posted = self.day.new_loads.get(&self.client.party())?;
+        let runs = posted.iter().flat_map(|(&first, loads)| {
+            let runs_of = |load: &Load| self.day.traffic.runs_of(*load);
+            first..first + loads.iter().map(runs_of).max().unwrap_or(0)
+        });
+        runs.filter(|run| *run >= from).min()
+    }
+
     async fn follow_rounds(&self) -> Result<()> {
         let bids = matches!(self.kind, Kind::Broker | Kind::Trucker);
         let mut round = 1;
@@ -118,7 +128,9 @@ impl Player {
                 };
                 self.client.doze(round, wake_for).await;
                 let calendar = self.client.known_calendar().context("no calendar")?;
-                round = round.max(calendar.open.round);
+                // A player that has fallen behind must still read the rounds of its own loads.
+                let own = self.next_own_run(round).unwrap_or(u64::MAX);
+                round = round.max(calendar.open.round.min(own));
             }
             let window = self.window(round);
             let taking_part = async {
