@@ -4,7 +4,7 @@
 //! [scattered tree](crate::scattered) with one salted leaf for each reference, and from hashes of all else. The
 //! salts follow from the header's, which a [`LoadExcerpt`] leaves out.
 
-use super::{Header, SHEET_BYTES_MAX, Sheet, SheetId};
+use super::{Header, Sheet, SheetId};
 use crate::{
     load::{LoadRow, Reference},
     salt::{self, Salt},
@@ -15,7 +15,10 @@ use serde::{Deserialize, Serialize};
 
 const LEVELS: u32 = 16;
 const ROWS_MAX: usize = 1 << (LEVELS - 1);
-const _: () = assert!(SHEET_BYTES_MAX as usize <= (ROWS_MAX + 1) * (size_of::<LoadRow>() + 1));
+// Nodes refuse a sheet of more rows for its weight. A row is smaller in a browser, which judges no sheet.
+#[cfg(target_pointer_width = "64")]
+const _: () =
+    assert!(super::SHEET_BYTES_MAX as usize <= (ROWS_MAX + 1) * (size_of::<LoadRow>() + 1));
 
 /// What a header says beside its rows of loads.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
