@@ -43,7 +43,7 @@ By reading we found that a new stretch can now follow the old at once, which wou
 
 A paused process now times no arrivals. `World::interrupt` is a cut across which TCP resends, after a round trip and 200 ms, and then ever twice as late. The old cut loses frames for good, which no connection does.
 
-`outages::last_second::long` has 7,200 runs. We ran 360 of them on a small machine, with 60 ms round trips, and no timely sheet was refused.
+`outages::last_second::long` has 7,200 runs. With 60 ms round trips, none refused a timely sheet. Where too few could receive, 90% of the cuts and 75% of the pauses moved the close, by 11 s at most. Two silent workers beside two cheaters moved none.
 
 ## The cost
 

@@ -108,6 +108,8 @@ pub struct Totals {
     columns: Vec<usize>,
     of_all: Sums,
     since_last_total: Sums,
+    /// The first word of the last load's reference, such as `po`.
+    prefix: Option<String>,
 }
 
 impl Totals {
@@ -121,6 +123,7 @@ impl Totals {
             columns,
             of_all: none.clone(),
             since_last_total: none,
+            prefix: None,
         }
     }
 
@@ -133,13 +136,17 @@ impl Totals {
         };
         let amounts = Vec::from_iter(self.columns.iter().map(|it| amount(it).unwrap_or(0.0)));
         let runs = [&self.of_all, &self.since_last_total];
-        if runs.iter().any(|it| is_total(reference, &amounts, it)) {
+        let prefix = words(reference).into_iter().next();
+        let is_like_last = prefix.is_some() && prefix == self.prefix;
+        let totals = |above: &&Sums| is_total(reference, &amounts, above, is_like_last);
+        if runs.iter().any(totals) {
             self.since_last_total.rows = 0;
             self.since_last_total.amounts.fill(0.0);
             return Err(format!(
                 "`{reference:.64}` looks like a row of totals, which is no load; remove it. {AS_IT_IS}"
             ));
         }
+        self.prefix = prefix;
         self.of_all.add(&amounts);
         self.since_last_total.add(&amounts);
         Ok(())
@@ -147,7 +154,7 @@ impl Totals {
 }
 
 /// Neither a word nor a sum is enough in a reference such as `TOTAL-4711`, which has a number of its own.
-fn is_total(reference: &str, amounts: &[f64], above: &Sums) -> bool {
+fn is_total(reference: &str, amounts: &[f64], above: &Sums, is_like_last: bool) -> bool {
     let words = words(reference);
     let is_total_word = |word: &String| TOTAL_WORDS.contains(&&**word);
     let has_number = reference.contains(char::is_numeric);
@@ -156,9 +163,11 @@ fn is_total(reference: &str, amounts: &[f64], above: &Sums) -> bool {
         let is_code = has_number && !reference.contains(' ');
         return !has_number || sums > 0 || (!is_code && !is_name_and_number(&words));
     }
+    // `PO-C` below `PO-B` is a load, whatever its amounts happen to be.
+    let could_be_label = !has_number && !is_like_last;
     // The label may be in another language, or count the rows. A reference may be such a number too.
     let counts_rows = words.first() == Some(&above.rows.to_string());
-    (sums >= 2 && !has_number) || (sums >= 3 && counts_rows)
+    (sums >= 2 && could_be_label) || (sums >= 3 && counts_rows)
 }
 
 /// As in `Total 450012`, where `Total 3` and `Week 1 Total` are labels.

@@ -89,6 +89,9 @@ fn a_row_of_totals_is_no_load() {
     );
     assert_refused(&flaws(LANE, &groups), &[4, 7, 8], "row of totals");
     assert_eq!(flaws(LANE, "reference,miles,withdraw\nTotal,,true"), []);
+    let by_chance =
+        "reference,miles,terms.reserve,terms.max_transit\nPO-A,1,7,1\nPO-B,2,7,2\nPO-C,3,7,3";
+    assert_eq!(flaws(LANE, by_chance), []);
 }
 
 #[test]
