@@ -316,6 +316,10 @@ impl Mover {
         if !has_voucher && records.awaits_remade_voucher(window) {
             return Ok(false);
         }
+        // Nobody looks for the voucher of a cold window.
+        if !has_voucher && records.may_get_voucher_yet(window) {
+            return Ok(false);
+        }
         let Some(folder) = self.keeper.layout.folder(self.number_of(window)) else {
             return Ok(false);
         };

@@ -1,8 +1,8 @@
 //! Deciding that a record from before a disaster is lost: rule G10.
 //!
 //! A worker first *gives up* a record, so that nothing waits for it. It tells parties of a loss only if,
-//! besides, nobody says that a cold store may have it. A store's error is no loss, but neither does it
-//! hide one that the plan has declared.
+//! besides, every peer was there to be asked, and nobody says that a cold store may have it. A peer's absence or
+//! a store's error is no loss, but neither hides one that the plan has declared.
 
 use crate::{RecordMessage, Records};
 use bulkhead_primitives::{Instant, OperatorId, Window};
@@ -19,6 +19,8 @@ pub struct Searches(Mutex<State>);
 struct State {
     /// For each record that no peer has given: since when, and how often.
     in_vain: BTreeMap<Window, (Instant, u32)>,
+    /// The same for the searches before each of which every peer was heard anew: the latest, and how many.
+    in_full: BTreeMap<Window, (Instant, u32)>,
     /// For how many more searches a peer's word counts that its store may have the record.
     claimed: BTreeMap<Window, u32>,
     is_store_unheard: bool,
@@ -39,6 +41,7 @@ impl Searches {
     pub fn end(&self, window: Window) {
         let mut state = self.0.lock();
         state.in_vain.remove(&window);
+        state.in_full.remove(&window);
         state.claimed.remove(&window);
     }
 }
@@ -46,10 +49,18 @@ impl Searches {
 impl Records {
     /// Whether parties are told that the window is lost.
     pub fn is_lost(&self, window: Window) -> bool {
-        let is_claimed = self.searches.0.lock().claimed.contains_key(&window);
-        (self.archive.is_lost(window) && !is_claimed)
+        (self.archive.is_lost(window) && !self.may_be_with_a_peer(window))
             || self.view().ledger.is_cut(window)
             || self.cannot_refute_loss(window)
+    }
+
+    fn may_be_with_a_peer(&self, window: Window) -> bool {
+        let is_declared = self.view().ledger.is_declared_lost(window);
+        let state = self.searches.0.lock();
+        // After a disaster one survivor may have the only copy, so a quorum's lack of it shows nothing.
+        let (_, searches) = state.in_full.get(&window).copied().unwrap_or_default();
+        let is_a_peer_unasked = searches < SEARCHES_MIN && !is_declared;
+        is_a_peer_unasked || state.claimed.contains_key(&window)
     }
 
     /// A store's horizon passes lost windows too, so only the record itself speaks against the plan.
@@ -60,7 +71,7 @@ impl Records {
             && self.view().ledger.is_declared_lost(window)
     }
 
-    fn can_be_lost(&self, window: Window) -> bool {
+    pub(crate) fn can_be_lost(&self, window: Window) -> bool {
         self.view().ledger.has_outlived_disks(window)
     }
 
@@ -92,13 +103,22 @@ impl Records {
             state.claimed.insert(window, left - 1);
         }
         let awaits_store = state.is_store_unheard && !is_declared;
-        if !self.can_be_lost(window) || self.archive.is_lost(window) || awaits_store {
+        if !self.can_be_lost(window) || awaits_store {
             return;
         }
         let now = self.host.now();
+        let committee = self.roster.committee();
+        let (latest, count) = state.in_full.entry(window).or_insert((now, 0));
+        if self.server.count_heard_since(*latest) >= committee.size() {
+            *latest = now;
+            *count = count.saturating_add(1);
+        }
+        if self.archive.is_lost(window) {
+            return;
+        }
         let (since, count) = state.in_vain.entry(window).or_insert((now, 0));
         // A worker that is cut off knows nothing of what its peers have.
-        if !self.server.has_heard_quorum_since(*since) {
+        if self.server.count_heard_since(*since) < committee.quorum() {
             return;
         }
         *count += 1;

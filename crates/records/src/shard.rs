@@ -29,7 +29,8 @@ pub trait Server: Send + Sync {
     fn submit(&self, entry: Entry);
     /// Whether the window is still being taken or cleared here.
     fn is_live(&self, window: Window) -> bool;
-    fn has_heard_quorum_since(&self, since: Instant) -> bool;
+    /// How many operators have answered since then, counting this one.
+    fn count_heard_since(&self, since: Instant) -> usize;
     /// The keys that each party's outputs in an agreed window are under.
     fn output_keys(
         &self,

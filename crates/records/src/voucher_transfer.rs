@@ -37,6 +37,8 @@ pub struct Inboxes {
     pub questions: Latest<BTreeMap<OperatorId, (Window, u32)>>,
     /// `None` says that the peer lacks the voucher.
     pub answers: Answers<(Window, Option<VoucherPage>)>,
+    /// The vouchers from before a disaster about which some peer was silent when it was last asked.
+    undenied: Mutex<BTreeSet<Window>>,
 }
 
 /// Sends peers the pages that they ask for. A question is dropped if its asker is in debt.
@@ -180,9 +182,17 @@ async fn page_from_peers(records: &Records, window: Window, number: u32) -> Opti
         // Peers whose cold stores fail are silent too. Nothing waits for the record, so nothing may for this.
         is_lacked || records.archive.is_lost(window)
     };
-    Fetcher::new(&records.host, &fetch)
-        .run_until(is_hopeless)
-        .await
+    let fetcher = Fetcher::new(&records.host, &fetch);
+    let page = fetcher.run_until(is_hopeless).await;
+    let is_denied_by_all = lacking.lock().len() + 1 == committee.size();
+    let is_undenied = page.is_none() && !is_denied_by_all && records.can_be_lost(window);
+    let mut undenied = records.voucher_transfer.undenied.lock();
+    if !is_undenied {
+        undenied.remove(&window);
+    } else if undenied.insert(window) {
+        tracing::warn!(shard = %records.shard(window), "a voucher from before a disaster is missing, and not every operator answers");
+    }
+    page
 }
 
 pub(crate) async fn verified(
@@ -201,6 +211,13 @@ pub(crate) async fn verified(
 }
 
 impl Records {
+    /// Whether a peer that has not answered may have the only copy of a voucher that we lack.
+    pub(crate) fn may_get_voucher_yet(&self, window: Window) -> bool {
+        // The windows of format 11 never had one.
+        let first = self.view().deployment(self.deployment).first_in_log();
+        window >= first && self.voucher_transfer.undenied.lock().contains(&window)
+    }
+
     /// Waits until this disk has every voucher that the log has by now, or the peers lack it too.
     pub async fn await_vouchers(&self) {
         let view = self.view();

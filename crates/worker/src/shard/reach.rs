@@ -168,10 +168,11 @@ impl Reach {
         self.count_recent(now) + 1 >= committee.quorum()
     }
 
-    pub fn has_heard_quorum_since(&self, committee: Committee, since: Instant) -> bool {
+    /// It counts this operator too.
+    pub fn count_heard_since(&self, since: Instant) -> usize {
         let answered = self.answered.lock();
         let later = answered.values().filter(|moment| **moment > since);
-        later.count() + 1 >= committee.quorum()
+        later.count() + 1
     }
 
     /// Whether so few have answered for so long that they may be talking to a successor.

@@ -62,9 +62,8 @@ impl Server for RecordsServer {
         self.live.read(|live| live.contains_key(&window))
     }
 
-    fn has_heard_quorum_since(&self, since: Instant) -> bool {
-        let committee = self.process.roster.committee();
-        self.reach.has_heard_quorum_since(committee, since)
+    fn count_heard_since(&self, since: Instant) -> usize {
+        self.reach.count_heard_since(since)
     }
 
     fn output_keys(
