@@ -436,8 +436,6 @@ fn write_record(cluster: &Cluster, log: &super::log::LogEnd) -> PathBuf {
     let genesis = &cluster.site(0).genesis;
     let cover = serde_json::json!({"genesis": {"statement": genesis}});
     write("record.json", cover.to_string());
-    let image = log.image.iter().map(|it| line(&codec::encode(it)));
-    write("snapshot.jsonl", image.collect());
     let lots = log.lots.iter().map(|it| line(&codec::encode(it)));
     write("log.jsonl", lots.collect());
     folder
@@ -445,23 +443,22 @@ fn write_record(cluster: &Cluster, log: &super::log::LogEnd) -> PathBuf {
 
 #[test]
 fn an_old_record_has_the_vouchers_that_its_log_took_and_no_others() {
-    for name in [REFOUNDED, "versions"] {
-        let cluster = Cluster::unpack(name);
-        let mut log = cluster.reports(0..1).remove(0).log;
-        let entries = log.lots.iter().flat_map(|it| it.entries());
-        let vouchers = entries.filter_map(|entry| match codec::decode(entry) {
-            Ok(crate::twelve::protocol::ledger::Entry::Voucher(it)) => Some(it.statement),
-            _ => None,
-        });
-        let mut voucher = codec::decode(&codec::encode(&vouchers.last().unwrap())).unwrap();
-        let read = |log: &_| super::RecordLog::read(&write_record(&cluster, log));
-        let record = read(&log).unwrap().unwrap();
-        assert!(record.has_voucher(&voucher).unwrap());
-        voucher.pads.0[0] ^= 1;
-        assert!(!record.has_voucher(&voucher).unwrap());
+    // The others keep their logs only from a snapshot on.
+    let cluster = Cluster::unpack("versions");
+    let mut log = cluster.reports(0..1).remove(0).log;
+    let entries = log.lots.iter().flat_map(|it| it.entries());
+    let vouchers = entries.filter_map(|entry| match codec::decode(entry) {
+        Ok(crate::twelve::protocol::ledger::Entry::Voucher(it)) => Some(it.statement),
+        _ => None,
+    });
+    let mut voucher = codec::decode(&codec::encode(&vouchers.last().unwrap())).unwrap();
+    let read = |log: &_| super::RecordLog::read(&write_record(&cluster, log));
+    let record = read(&log).unwrap().unwrap();
+    assert!(record.has_voucher(&voucher).unwrap());
+    voucher.pads.0[0] ^= 1;
+    assert!(!record.has_voucher(&voucher).unwrap());
 
-        log.lots.remove(1);
-        let cut = read(&log).unwrap().unwrap();
-        assert!(refusal(cut.has_voucher(&voucher)).contains("damaged"));
-    }
+    log.lots.remove(0);
+    let cut = read(&log).unwrap().unwrap();
+    assert!(refusal(cut.has_voucher(&voucher)).contains("damaged"));
 }
