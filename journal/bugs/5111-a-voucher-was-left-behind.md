@@ -12,4 +12,4 @@
 
 **Left.** Workers call themselves ready while they lack such a voucher, so `status` does not hold back a survivor that replaces its disk in that time. A window that has already gone cold without one stays so.
 
-**Test.** The tester's script `voucher_left_behind.py` passed in one run: the round stayed on the disks during the pause, and then all six stores had its voucher. No test in the workspace shows it yet.
+**Test.** `verify/findings/operator/voucher_left_behind.py` fails on f4d25702. Now the round stayed on the disks during the pause, and then all six stores had its voucher.

@@ -11,4 +11,4 @@ Every peer counts, and not only the survivors, since a record may have moved sin
 
 **Cost.** While an operator is away or silent, a party waits for a record whose loss no plan has declared. A cheater could cause that already, by saying that its cold store may have the record.
 
-**Test.** The tester's script `paused_holder_is_called_lost.py` passed in one run: the winner waited through the pause, and then got its award. No test in the workspace shows it yet.
+**Test.** `verify/findings/operator/paused_holder_is_called_lost.py` fails on f4d25702. Now the winner waited through the pause, and then got its award.

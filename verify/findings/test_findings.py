@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scripts in the folders beside it, each of which shows an open bug on real processes, and is expected to fail.
+"""Runs the scripts in the folders beside it, each of which stages a bug on real processes. An open one is expected to fail.
 
 Usage: test_findings.py [--long | FOLDER/SCRIPT.py...]. README.md says what a script's header means.
 """
@@ -19,6 +19,7 @@ IN_OWN_NETWORK = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up 
 CORES_FOR_A_CLUSTER = 4
 SECONDS_MAX = 900
 BUG_SHOWS = 1
+VERDICTS = "(?:Open|Mended)"
 
 
 def header(script, key):
@@ -47,11 +48,12 @@ def goes_as_expected(script):
         return True
     start = time.monotonic()
     code, output = run(script)
+    is_open = bool(header(script, "Open"))
     # Python exits with 1 for any exception, so the code alone does not show the bug.
-    if code == BUG_SHOWS and re.search(header(script, "Open"), output):
-        print(f"{name}: expected failure, after {time.monotonic() - start:.0f} s\n", end="", flush=True)
+    if code == (BUG_SHOWS if is_open else 0) and re.search(header(script, VERDICTS), output):
+        print(f"{name}: {'expected failure' if is_open else 'ok'}, after {time.monotonic() - start:.0f} s\n", end="", flush=True)
         return True
-    print(f"{name}: DID NOT SHOW ITS BUG, and exited with {code}:\n{output}\n", end="", flush=True)
+    print(f"{name}: {'DID NOT SHOW ITS BUG' if is_open else 'FAILED'}, and exited with {code}:\n{output}\n", end="", flush=True)
     return False
 
 
@@ -63,7 +65,7 @@ def main():
     if sys.argv[1:] and not is_long:
         scripts = [HERE / name for name in sys.argv[1:]]
     else:
-        scripts = [it for it in sorted(HERE.glob("*/*.py")) if header(it, "Open") and bool(header(it, "Long")) == is_long]
+        scripts = [it for it in sorted(HERE.glob("*/*.py")) if header(it, VERDICTS) and bool(header(it, "Long")) == is_long]
     with ThreadPoolExecutor(max(1, os.cpu_count() // CORES_FOR_A_CLUSTER)) as pool:
         outcomes = list(pool.map(goes_as_expected, scripts))
     print(f"{sum(outcomes)} of {len(outcomes)} went as expected")

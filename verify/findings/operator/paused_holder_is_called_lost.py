@@ -1,4 +1,4 @@
-# Open: after the pause:
+# Mended: after the pause:
 # Long: it takes minutes
 """After a resumption whose plan keeps every round, the one survivor that has the old records is paused. Bidders are then told that those rounds are lost.
 --control: it is not paused."""

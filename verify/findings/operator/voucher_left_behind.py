@@ -1,4 +1,4 @@
-# Open: prove: 1
+# Mended: prove: 0
 # Long: it takes minutes
 """After a resumption one survivor alone has the old vouchers. If it is paused for a while, the others send those rounds to their cold stores without
 them, and never ask again.
