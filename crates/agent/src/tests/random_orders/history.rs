@@ -6,7 +6,7 @@ use std::{fmt, ops::Range, time::Duration};
 /// Virtual time since the start.
 pub type Moment = Duration;
 
-pub const REFERENCES: [&str; 3] = ["PO-A", "PO-B", "PO-C"];
+pub const REFERENCES: [&str; 3] = ["PO-1", "PO-2", "PO-3"];
 pub type Reference = &'static str;
 
 /// The names of the poster's two inputs.
