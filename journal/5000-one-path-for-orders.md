@@ -37,6 +37,14 @@ The design was expected to make the agent smaller, and did not. Without tests, t
 
 An agent that is awake asks the operators for its party's sheets once more in each window. A file of bids is checked for revived ones twice. A named request about loads writes two records to the journal.
 
+The agent's processor time, in test builds on 8 crowded cores, with the two versions run in turn. The new one has this release's other changes too.
+
+| | f4d25702 | now |
+| --- | --- | --- |
+| 50 single loads, 7 runs | 300 to 370 ms | 350 to 460 ms |
+| a file of 232 loads, which fills the quota, 3 runs | 10 to 20 ms | 20 to 30 ms |
+| that file again | 10 to 20 ms, and 422 | 10 to 20 ms, and 200 |
+
 ## What stays
 - Two devices that change one reference within about a round trip can both get 200, and one change replaces the other whole.
 - Another device knows a named repeat only in the first one's round.
