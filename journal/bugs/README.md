@@ -593,3 +593,58 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [4142](4142-a-bid-straight-after-a-close.md) | A test bid before the round had its loads |
 | [4143](4143-terms-that-came-by-chance.md) | A test relied on terms that came by chance |
 | [4144](4144-no-load-was-offered-in-the-demo.md) | No load was offered in one run of the demo |
+| [5001](5001-a-file-changed-live-loads.md) | A file that was sent again changed live loads |
+| [5002](5002-again-named-a-live-load.md) | `again` with a live load's id got it two carriers |
+| [5003](5003-a-stale-plan-was-signed.md) | A device that was cut off undid what another had saved |
+| [5004](5004-terms-were-written-in-part.md) | New terms reached only a part of a load |
+| [5005](5005-requests-passed-each-other.md) | Requests without slots blocked others, or were passed |
+| [5006](5006-names-were-bound-to-what-was-signed.md) | A request's name was bound to what was signed |
+| [5007](5007-taking-back-took-the-terms-along.md) | `withdraw-all` and `disown` took a load's terms along |
+| [5008](5008-one-reference-had-two-forms.md) | One reference was two loads, and two had no address |
+| [5009](5009-a-cancellation-counted-after-503.md) | A cancellation that got 503 took effect |
+| [5010](5010-a-floors-fate-was-hidden.md) | `withdraw-all` hid its own fate |
+| [5052](5052-a-refusal-was-called-a-wrong-result.md) | `day.py` called a refusal a wrong result |
+| [5070](5070-a-carrier-number-was-misread.md) | A carrier number was misread, and opened a second account |
+| [5071](5071-a-revoked-carrier-read-private-loads.md) | A revoked carrier read private loads, and could not be removed by its number |
+| [5072](5072-files-lost-who-may-see-a-load.md) | Files lost what they said of who may see a load |
+| [5073](5073-rows-that-were-no-loads.md) | A row of totals and a spreadsheet's form of a reference were posted as loads |
+| [5074](5074-a-networks-name-had-two-forms.md) | A network's name had two forms |
+| [5075](5075-the-page-replaced-loads-unasked.md) | The page let a file undo later changes and its deadline |
+| [5076](5076-the-registrar-could-not-tell-whose-account-it-was.md) | The registrar could not tell whose account it was |
+| [5077](5077-an-addition-undid-a-later-removal.md) | An addition to a network undid a later removal |
+| [5100](5100-a-lost-auction-was-called-an-award.md) | The proof of a lost auction was called an award |
+| [5101](5101-verify-did-not-name-the-load.md) | `verify` printed the same for a posting and for another load's cancellation |
+| [5102](5102-an-old-award-was-called-forged.md) | `verify --record` took no award from before the migration |
+| [5103](5103-a-loads-proof-held-other-loads.md) | The proof of one load held the shipper's private loads |
+| [5104](5104-rivals-got-each-others-contacts.md) | Two rivals got each other's contacts |
+| [5105](5105-an-award-had-no-contacts.md) | An award had no contacts if `awarded` was a flag (partly open) |
+| [5106](5106-gaps-counted-private-loads.md) | The gaps between auctions counted each shipper's private loads |
+| [5107](5107-a-proof-counted-the-winners.md) | A winner's proof told it whether a load that it had lost was sold |
+| [5108](5108-a-filtered-list-counts-the-bids.md) | The size of a filtered list shows how many bids there were (open) |
+| [5111](5111-a-voucher-was-left-behind.md) | A pause after a resumption left vouchers behind |
+| [5112](5112-a-paused-holder-passed-for-a-loss.md) | Bidders were told that a round was lost while its holder was only paused |
+| [5131](5131-a-short-freeze-at-the-close.md) | A short freeze at the close lost a timely bid |
+| [5132](5132-cuts-and-backlogs-under-lag.md) | Lag hid a cut, and a backlog moved a close |
+| [5133](5133-a-short-tcp-info.md) | A short `TCP_INFO` made agents and workers panic |
+| [5134](5134-a-dead-first-address.md) | A webhook or a bucket whose first address was dead was never reached |
+| [5135](5135-a-checksum-that-stores-refuse.md) | A bucket that refused the newer checksum took no record |
+| [5136](5136-a-slewed-clock-told-a-false-close.md) | An agent whose clock was slewed told a false close |
+| [5137](5137-the-told-close-went-by-the-middle-clock.md) | The told close went by the middle clock, and the real one by the third fastest |
+| [5161](5161-found-gave-up-at-one-silence.md) | `bulkhead found` gave up at one silence |
+| [5170](5170-a-standing-bid-for-terms-replaces-a.md) | A standing bid for `terms` replaces a load's own reserve |
+| [5171](5171-after-disown-a-standing-bid-wins-what.md) | After `disown`, a standing bid wins what the folder had withdrawn or dropped |
+| [5172](5172-removing-an-old-copy-deletes-the-live.md) | Removing an old copy deletes the live standing bid's backup |
+| [5173](5173-another-webhook-address-loses-bids-lost.md) | Another webhook address loses `bids.lost` |
+| [5174](5174-a-webhook-never-trusts-a-renewed-certificate.md) | A webhook never trusts a renewed certificate |
+| [5175](5175-a-worker-that-restarts-and-dies-again.md) | A worker that restarts and dies again leaves its spare useless |
+| [5176](5176-two-slow-clocks-beside-two-operators-down.md) | Two slow clocks beside two operators down stop rounds, and `status` says `ready` |
+| [5177](5177-one-survivors-worker-that-is-down-after.md) | One survivor's worker that is down after a resumption stops the market, and no `vouch` is offered |
+| [5178](5178-a-worker-that-mends-a-damaged-record.md) | A worker that mends a damaged record at its start exits with 1 |
+| [5179](5179-a-plan-calls-a-round-kept-whose.md) | A plan calls a round kept whose only record is damaged |
+| [5180](5180-a-plan-promises-all-that-was-saved.md) | A plan promises "all that was saved", with no warning, when five workers' disks are gone |
+| [5181](5181-admin-schedule-fails-after-three-replaced-disks.md) | `admin schedule` fails after three replaced disks, or three spares' takeovers |
+| [5182](5182-a-migration-finds-a-damaged-intake-journal.md) | A migration finds a damaged intake journal only after the operator has signed |
+| [5183](5183-admin-succeed-lane-lane-bh-is-declined.md) | `admin succeed lane lane.bh` is declined in a migrated cluster that had `lane-2` |
+| [5200](5200-faults-of-the-carriers-pages.md) | Faults of the carrier's pages |
+| [5201](5201-faults-of-the-shippers-pages.md) | Faults of the shipper's pages |
+| [5202](5202-faults-of-the-phones-page.md) | Faults of the phone's page |
