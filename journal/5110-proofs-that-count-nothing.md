@@ -1,5 +1,7 @@
 # Proofs that count nothing
 
+The trees for vouchers stand. Those for loads [were undone](#why-the-row-trees-were-undone).
+
 ## The problem
 An independent test read two things from proofs' bytes. The proof of a load had every load of its sheet ([5103](bugs/5103-a-loads-proof-held-other-loads.md)), and the proof of an award had the number of parties that got an output ([5107](bugs/5107-a-proof-counted-the-winners.md)).
 Format 13 is released, so no stored byte may change, and operators must upgrade one by one.
@@ -11,7 +13,7 @@ Only the chosen ones were built. The others were given up on reading the code.
 | --- | --- |
 | A sheet for each network | It needs no new protocol. But a private load's proof still has the network's other loads, and a file with many networks spends a sheet of the quota on each |
 | A list of the rows' hashes, or a plain Merkle tree | Either shows the number of rows. Whoever sees the shipper's open loads then has the number of its private ones |
-| **A tree of one width** | Chosen. The ciphertext is hashed too, since its length counts the loads |
+| **A tree of one width** | Chosen, and then undone. The ciphertext is hashed too, since its length counts the loads |
 
 | for vouchers | why not |
 | --- | --- |
@@ -47,3 +49,11 @@ Sheets of bids are as before. A proof of an award under `freight` grew from 64,8
 A cluster of f4d25702 was stopped in round 2, and started on this release. Rounds 2 and 3 had plain vouchers and round 4 a salted one. Awards of rounds 1, 3 and 4 verified against one record, and the proofs that the old release had written verified too.
 
 The old client goes on posting. But a shipper's device on the old release cannot check a sheet with a row tree. It does not see the loads that a newer device has sent in the open round, and says that there is no such load if it is told to cancel one.
+
+## Why the row trees were undone
+We took that blindness for a nuisance. An independent test of mixed releases showed that the old device drops such a sheet silently, plans without it, and outranks it:
+
+- A new device posted a file for a network, and an old one sent the same file in that round. The private load went to all.
+- A new device cancelled a load, and an old one sent the morning's file again. The load ran on, and was awarded.
+
+Operators raise the protocol together, but bidders upgrade when they like, and the old program cannot change. So what a bidder signs must stay readable to the release before, whatever the cluster's protocol. Commit 783ca08e has the code, and 874dcc6e its build for browsers. No release had it. [5103](bugs/5103-a-loads-proof-held-other-loads.md) is open again.

@@ -6,7 +6,10 @@
 
 **Cause.** Receipts name a sheet's id, which was a flat hash of the sheet. So a proof had to have all of it.
 
-**Mend.** From protocol 15 on, a sheet with loads signs a salted tree of its rows, and a proof has one leaf. [The decision](../5110-proofs-that-count-nothing.md) has the options and the cost.
-A sheet that was signed earlier can only be shown whole. Its proof now has a `caution` that counts the other loads in it. A process learns the protocol when it starts, so one that was started before the raise goes on signing such sheets.
+**Open.** A proof now has a `caution` that counts the other loads in it, and that is all.
 
-**Test.** `the_proof_of_a_load_has_nothing_of_those_that_were_sent_with_it` in `client`, and `ledger::loads::tests::privacy` in `protocol`.
+**What failed.** Commit 783ca08e signed a salted tree of a sheet's rows, so that a proof had one leaf. A device on the release before could not read such a sheet, which was worse than this bug, so it was undone: see [the decision](../5110-proofs-that-count-nothing.md#why-the-row-trees-were-undone).
+
+**Left to try.** A sheet for each audience needs no new bytes. A row must stay in one sheet with its terms, a named repeat must still be found, and a file with many networks must not use up the quota of sheets.
+
+**Test.** In `client`, `the_proof_of_a_load_has_nothing_of_those_that_were_sent_with_it` is expected to fail. `the_proof_of_a_load_warns_of_those_that_were_sent_with_it` tests the caution.

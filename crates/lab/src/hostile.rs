@@ -243,7 +243,6 @@ impl Fill {
             clear: vec![0; bids.len() * form.plaintext_bytes].into(),
             bids,
             loads: Vec::new(),
-            has_row_tree: false,
             carried_rows: None,
             carried: None,
             series: None,

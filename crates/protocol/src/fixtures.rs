@@ -287,7 +287,6 @@ pub fn header(shard: Shard, party: Party, version: u64) -> Header {
         bids,
         clear: Bytes::new(),
         loads: Vec::new(),
-        has_row_tree: false,
         carried_rows: None,
         carried: None,
         series: None,

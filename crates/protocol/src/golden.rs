@@ -171,12 +171,7 @@ fn golden_vectors_are_unchanged() {
     result.openings_bytes = 0;
     vectors.digest("aborted auction", result.digest());
 
-    // These begin with protocol 15.
-    let mut sheet = sample::<Sheet>();
-    sheet.header.has_row_tree = true;
-    sheet.header.carried_rows = None;
-    vectors.value("sheet with a row tree", &sheet);
-    vectors.digest("id of a sheet with a row tree", sheet.id(&GENESIS));
+    // This begins with protocol 15.
     let mut leaves = voucher::Leaves::salted(salt);
     leaves.add_page(sample::<[Digest; 3]>().into());
     vectors.digest("salted leaves of a voucher", leaves.root());

@@ -4,17 +4,11 @@
 //! deal inconsistent shares, any one copy is the whole bid, and there is nothing left to withhold
 //! after the close.
 
-mod encoding;
-mod row_tree;
-
-pub use row_tree::{Cover, LoadExcerpt};
-
 use crate::{
     input_schema::InputSchema,
     later_key,
     ledger::{Deployment, Ledger, WindowState},
     load::{CarriedRows, LoadRow, Terms},
-    release::SECOND_PROTOCOL,
     series::Series,
 };
 use bulkhead_primitives::{
@@ -32,7 +26,7 @@ pub const SHEET_BYTES_MAX: u64 = 1 << 20;
 const FIXED_BYTES: usize = 256;
 
 /// Everything in a sheet that is public. The pad on the ciphertext is keyed by its digest.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub program: Digest,
     pub epoch: SeedEpoch,
@@ -46,8 +40,6 @@ pub struct Header {
     pub clear: Bytes,
     /// Strictly rising in reference, then version. The values of their terms follow those of `bids`.
     pub loads: Vec<LoadRow>,
-    /// Whether each of those loads can be [shown by itself](LoadExcerpt). It takes some, and protocol 15.
-    pub has_row_tree: bool,
     /// `None` unless the sheet was signed in format 12, with postings or their terms.
     pub carried_rows: Option<Box<CarriedRows>>,
     /// `None` unless the sheet was signed in format 11, in a round that was open at the refounding.
@@ -69,9 +61,6 @@ pub struct Carried {
 
 impl Header {
     pub fn digest(&self, genesis: &Digest) -> Digest {
-        if let Some(digest) = self.digest_of_row_tree(genesis) {
-            return digest;
-        }
         let of_rest = self.digest_without_series(genesis);
         match &self.series {
             Some(series) => Digest::of("sheet header with series", &(of_rest, series)),
@@ -223,11 +212,8 @@ pub fn stamp_of(id: &SheetId, signature: &Signature) -> Stamp {
     Digest::of("sheet stamp", &(id, signature))
 }
 
-fn identify(header: &Header, digest: &Digest, ciphertext: &[u8]) -> SheetId {
-    if header.has_row_tree {
-        return row_tree::identify(digest, row_tree::ciphertext_digest(ciphertext));
-    }
-    Digest::of("sheet", &(digest, ciphertext))
+fn identify(header: &Digest, ciphertext: &[u8]) -> SheetId {
+    Digest::of("sheet", &(header, ciphertext))
 }
 
 /// Why a sheet gets no receipt.
@@ -333,7 +319,7 @@ impl Refusal {
 
 impl Sheet {
     pub fn sign(header: Header, sealed: Bytes, genesis: &Digest, key: &SecretKey) -> Self {
-        let signature = key.sign(&identify(&header, &header.digest(genesis), &sealed));
+        let signature = key.sign(&identify(&header.digest(genesis), &sealed));
         Self {
             header,
             sealed,
@@ -342,7 +328,7 @@ impl Sheet {
     }
 
     pub fn id(&self, genesis: &Digest) -> SheetId {
-        identify(&self.header, &self.header.digest(genesis), &self.sealed)
+        identify(&self.header.digest(genesis), &self.sealed)
     }
 
     /// Its id in this cluster.
@@ -398,10 +384,6 @@ impl Sheet {
             WindowState::Future => return Err(Refusal::NotReady),
             WindowState::Forgotten => return Err(Refusal::Forgotten),
             WindowState::Open | WindowState::Agreed => {}
-        }
-        // The release before would refuse it. A bidder may have heard of the raise before we have.
-        if self.header.has_row_tree && ledger.protocol() < SECOND_PROTOCOL {
-            return Err(Refusal::NotReady);
         }
         // Only now, since an operator that is behind may not know the round's shards and stages.
         if !deployment.has_shard(self.header.shard) {
@@ -553,7 +535,7 @@ impl CheckedSheet {
     /// For a sheet that this operator checked before it wrote it to its own disk.
     pub fn from_own_disk(sheet: Sheet, genesis: &Digest) -> Self {
         let header_digest = sheet.header.digest(genesis);
-        let id = identify(&sheet.header, &header_digest, &sheet.sealed);
+        let id = identify(&header_digest, &sheet.sealed);
         Self(Arc::new(Facts {
             sheet,
             id,

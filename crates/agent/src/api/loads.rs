@@ -348,7 +348,8 @@ async fn post(
         let request = Request::of(rows, intent, reader.interface(), reader.client.party())?;
         Ok((request, notes))
     };
-    let (request, mut notes) = context.host.compute(reading).await?;
+    let (mut request, mut notes) = context.host.compute(reading).await?;
+    bidder.respell_networks(&mut request.rows).await?;
     if options.dry_run {
         drop(arrival);
         let plan = bidder.rehearse(request.clone()).await?;

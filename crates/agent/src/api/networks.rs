@@ -117,7 +117,7 @@ async fn turn(
     name: &NetworkName,
 ) -> Result<Arrival, Problem> {
     let arrival = context.arrivals.add(change.position);
-    arrival.set_slots([SlotId::Network(name.clone())].into());
+    arrival.set_slots([SlotId::Network(networks::normal_name(name))].into());
     arrival.turn(None).await?;
     Ok(arrival)
 }

@@ -84,7 +84,7 @@ pub struct LoadPath {
 /// A proof that a load was saved
 ///
 /// A file for `bulkhead verify`, with five receipts for what this party has posted or cancelled under the reference in
-/// that round. It shows neither the terms nor any other load.
+/// that round. Its terms stay encrypted. It holds the loads that were sent with it, private ones too.
 #[utoipa::path(get, path = "/v1/rounds/{round}/load-proofs/{reference}", params(LoadPath), responses(
     (status = OK, description = "The file, to be saved byte for byte", body = Object),
     (status = NOT_FOUND, description = "This folder has nothing saved under that reference in that round", body = Problem),

@@ -3,7 +3,8 @@
 
 use super::{AgentContext, Bidder, TIMEOUT};
 use crate::model::{
-    networks::{DirectoryEntry, Found, Network, NetworkSummary, stored_name},
+    load_rows::Row,
+    networks::{DirectoryEntry, Found, Network, NetworkSummary, normal_name, stored_name},
     party_list::{Holders, PartyList},
     problem::{Kind, Problem},
 };
@@ -161,6 +162,21 @@ impl Bidder {
             NetworkError::Overtaken => Problem::new(Kind::Conflict, error.to_string()),
             _ => Problem::invalid(format!("nothing was done, because {error}")),
         })
+    }
+
+    /// Gives each unusual spelling its [`stored_name`], so that a row can be compared with its load. Rows without
+    /// one need no operator.
+    pub async fn respell_networks(&self, rows: &mut [Row]) -> Result<(), Problem> {
+        let mut unusual = Vec::from_iter(rows.iter_mut().filter_map(Row::named_network));
+        unusual.retain(|name| normal_name(name) != **name);
+        if unusual.is_empty() || !self.interface().has_networks() {
+            return Ok(());
+        }
+        let networks = self.own_networks().await?;
+        for name in unusual {
+            *name = stored_name(&networks, name);
+        }
+        Ok(())
     }
 
     /// A load that is offered to nobody would run, and never be awarded. Each gets its network's [`stored_name`].

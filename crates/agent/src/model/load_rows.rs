@@ -258,6 +258,14 @@ impl Row {
         self.offer.is_none()
     }
 
+    /// The network that it names, if it names one.
+    pub fn named_network(&mut self) -> Option<&mut NetworkName> {
+        match &mut self.audience {
+            Audience::Network(name) => Some(name),
+            Audience::AsBefore | Audience::All => None,
+        }
+    }
+
     pub(super) fn keeps_network(&self) -> bool {
         self.audience == Audience::AsBefore
     }

@@ -4,7 +4,7 @@ use bulkhead_language::{interface::Interface, restore_text};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     account::Profile,
-    network::{NetworkName, Networks},
+    network::{BadName, NetworkName, Networks},
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -55,20 +55,32 @@ impl DirectoryEntry {
     }
 }
 
-/// A spreadsheet or a form may add spaces, and a path has the name as it was pasted.
+/// A spreadsheet or a form may add spaces around it. It stays as it was spelt, for [`stored_name`].
 pub fn name(text: &str) -> Result<NetworkName, String> {
-    let restored = restore_text(text);
-    NetworkName::new(restored.as_deref().unwrap_or(text).trim()).map_err(|flaw| flaw.to_string())
+    let name = NetworkName::new(text.trim()).or_else(|_| normalise(text));
+    name.map_err(|flaw| flaw.to_string())
 }
 
-/// How the ledger spells a network that [`name`] has read. An earlier release made one under any spelling.
+fn normalise(text: &str) -> Result<NetworkName, BadName> {
+    let restored = restore_text(text);
+    NetworkName::new(restored.as_deref().unwrap_or(text).trim())
+}
+
+/// What a name's spellings have in common, whatever their kind of spaces or the encoding of their accents.
+pub fn normal_name(name: &NetworkName) -> NetworkName {
+    normalise(name.as_str()).unwrap_or_else(|_| name.clone())
+}
+
+/// How the ledger spells a network that [`name`] has read, or would spell a new one. An earlier release made
+/// networks under any spelling, also under two of one name, so the exact one comes first.
 pub fn stored_name(networks: &Networks, read: &NetworkName) -> NetworkName {
-    if networks.by_name.contains_key(read) {
-        return read.clone();
-    }
+    let normal = normal_name(read);
     let mut stored = networks.by_name.keys();
-    let found = stored.find(|it| name(it.as_str()).as_ref() == Ok(read));
-    found.unwrap_or(read).clone()
+    let found = [read, &normal]
+        .into_iter()
+        .find(|it| networks.by_name.contains_key(*it))
+        .or_else(|| stored.find(|it| normal_name(it) == normal));
+    found.unwrap_or(&normal).clone()
 }
 
 #[cfg(test)]
@@ -82,6 +94,20 @@ mod tests {
         networks.by_name.insert(pasted.clone(), Default::default());
         for text in [pasted.as_str(), "Qu\u{e9}bec 1"] {
             assert_eq!(stored_name(&networks, &name(text).unwrap()), pasted);
+        }
+    }
+
+    #[test]
+    fn each_of_two_networks_whose_names_differ_in_a_space_is_found_by_its_own() {
+        let twins = ["east coast", "east\u{a0}coast"].map(|it| name(it).unwrap());
+        assert_ne!(twins[0], twins[1]);
+        let mut networks = Networks::default();
+        assert_eq!(stored_name(&networks, &twins[1]), twins[0]);
+        for twin in &twins {
+            networks.by_name.insert(twin.clone(), Default::default());
+        }
+        for twin in &twins {
+            assert_eq!(&stored_name(&networks, twin), twin);
         }
     }
 }

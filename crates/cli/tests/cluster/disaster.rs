@@ -249,7 +249,7 @@ roster = signatures.Roster(genesis)
 assert len(roster.head(signed).signers) == 5 if kind == 'head' else roster.receipt(signed).holds";
     let (proof, _) = Proof::from_file(proof).unwrap();
     let (kind, signed) = match &proof.claim {
-        Claim::Load { .. } | Claim::LoadRows { .. } => panic!("it is a proof of a load"),
+        Claim::Load { .. } => panic!("it is a proof of a load"),
         Claim::Award { result, .. } => ("head", codec::encode(&result.head)),
         Claim::Bids { sheets, .. } => ("receipt", codec::encode(&sheets[0].1[0])),
     };

@@ -18,7 +18,6 @@ use bulkhead_protocol::{
     bidder::Request,
     incarnation::{NewIncarnation, Scope},
     ledger::FormerKey,
-    release::ProtocolVersion,
     sheet::{Header, SheetId},
     timing,
     versions::VersionRange,
@@ -37,8 +36,6 @@ pub(crate) struct Identity {
     pub deployment: DeploymentId,
     /// How many shards the deployment began with.
     pub first_shards: u16,
-    /// The cluster's when the process began. It may have risen since.
-    pub protocol: ProtocolVersion,
     /// It knows the round of every call.
     pub shards: Arc<KnownShards>,
     pub rules: FetchedRules,

@@ -3,99 +3,49 @@
 use super::{Claim, Proof, Unproven, saved_by};
 use crate::{Client, Error, bidding::JournalRecord};
 use bulkhead_engine::Engine;
-use bulkhead_primitives::{Digest, Party, Roster, Shard, Window};
+use bulkhead_primitives::{Roster, Window};
 use bulkhead_protocol::{
     load::{LoadRow, Reference},
     receipt::Receipt,
-    sheet::{LoadExcerpt, Sheet, SheetId},
+    sheet::Sheet,
 };
-use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeSet;
 
 const LIMITS: &str = "It does not show the terms, or that no later row changed or cancelled the load, \
     or that it ran. The keys of three operators could forge it.";
 
-/// What a proof has of a sheet with rows under its reference.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum ShownSheet {
-    /// One without a row tree can be shown only with all its loads.
-    Whole(Sheet),
-    /// Those rows alone.
-    Excerpt(LoadExcerpt),
-}
-
-/// What a sheet with this id says under one reference.
-struct SheetRows {
-    id: SheetId,
-    program: Digest,
-    shard: Shard,
-    party: Party,
-    rows: Vec<LoadRow>,
-    /// Those of the other rows that are shown.
-    others: BTreeSet<Reference>,
-}
-
-impl ShownSheet {
-    /// `None` if an excerpt leads to no id.
-    fn read(&self, roster: &Roster, reference: &Reference) -> Option<SheetRows> {
-        let (id, program, shard, party, all) = match self {
-            Self::Whole(sheet @ Sheet { header, .. }) => {
-                let rows = header.load_rows().into_owned();
-                let id = sheet.id_in(roster);
-                (id, header.program, header.shard, header.party, rows)
-            }
-            Self::Excerpt(excerpt @ LoadExcerpt { cover, rows, .. }) => {
-                let id = excerpt.sheet_id(roster)?;
-                (id, cover.program, cover.shard, cover.party, rows.clone())
-            }
-        };
-        let is_own = |row: &LoadRow| row.reference == *reference;
-        let (rows, others): (Vec<_>, Vec<_>) = all.into_iter().partition(is_own);
-        Some(SheetRows {
-            id,
-            program,
-            shard,
-            party,
-            rows,
-            others: others.into_iter().map(|row| row.reference).collect(),
-        })
-    }
-}
-
 impl Client {
     /// Proves that the party's rows under this reference were saved in a round, which is the one that a
     /// load was [posted in](bulkhead_protocol::load::Load::posted_in). The receipts are on its own disk.
     ///
-    /// It shows no other load, unless the rows were signed under protocol 14. The proof then says so.
+    /// The proof has whole sheets, so it holds the other loads in them, private ones too. It then says so.
     pub async fn prove_load(&self, sent_in: u64, reference: &Reference) -> Result<Proof, Error> {
         let records = self.0.journal.reread(sent_in).await;
         let records = records.ok_or(Error::Stopped)?;
-        let is_wanted = |row: &LoadRow| row.reference == *reference;
-        let mut saved = Vec::new();
+        let mut sheets = Vec::new();
         for record in &records {
             if let JournalRecord::Sheet(own) = record
-                && own.sheet.header.load_rows().iter().any(is_wanted)
+                && !rows_under(reference, &own.sheet).is_empty()
                 && let Some(receipts) = self.receipts_for(&own.sheet, &records)
             {
-                saved.push((own.sheet.clone(), receipts));
+                sheets.push((own.sheet.clone(), receipts));
             }
         }
-        if saved.is_empty() {
+        if sheets.is_empty() {
             return Err(Error::NoSavedLoad(reference.clone()));
         }
         let reference = reference.clone();
-        let cut = move || {
-            let show = |(sheet, receipts)| match LoadExcerpt::of(&sheet, &reference) {
-                Some(excerpt) => (ShownSheet::Excerpt(excerpt), receipts),
-                None => (ShownSheet::Whole(sheet), receipts),
-            };
-            let sheets = saved.into_iter().map(show).collect();
-            Claim::LoadRows { reference, sheets }
-        };
-        let claim = self.0.host.compute(cut).await;
-        Ok(self.proof_of(sent_in, claim).await)
+        Ok(self
+            .proof_of(sent_in, Claim::Load { reference, sheets })
+            .await)
     }
+}
+
+fn rows_under(reference: &Reference, sheet: &Sheet) -> Vec<LoadRow> {
+    let mut rows = sheet.header.load_rows().into_owned();
+    rows.retain(|row| row.reference == *reference);
+    rows
 }
 
 impl Proof {
@@ -103,48 +53,47 @@ impl Proof {
         &self,
         roster: &Roster,
         reference: &Reference,
-        sheets: &[(ShownSheet, Vec<Receipt>)],
+        sheets: &[(Sheet, Vec<Receipt>)],
     ) -> Result<Json, Unproven> {
+        let (first, _) = sheets.first().ok_or(Unproven::Row)?;
+        let round = |window: Window| (window.deployment, window.round);
+        let window = first.header.shard.window;
         // The proof's maker chose its code, so that is not loaded until receipts vouch for its hash.
-        let mut saved = Vec::new();
+        let mut signers_of_each = Vec::new();
         for (sheet, receipts) in sheets {
-            let sheet = sheet.read(roster, reference).ok_or(Unproven::Row)?;
-            let signers = saved_by(roster, sheet.id, sheet.shard, receipts);
-            let signers = signers.ok_or(Unproven::Receipts)?;
-            if sheet.program != self.subject.program.hash {
+            signers_of_each.push(saved_by(roster, sheet, receipts).ok_or(Unproven::Receipts)?);
+            if sheet.header.program != self.subject.program.hash {
                 return Err(Unproven::Rule);
             }
-            saved.push((sheet, signers));
         }
-        let (first, _) = saved.first().ok_or(Unproven::Row)?;
-        let round = |window: Window| (window.deployment, window.round);
-        let window = first.shard.window;
         let engine = self.engine()?;
         let mut rows = Vec::new();
         let mut others = BTreeSet::new();
-        for (sheet, signers) in saved {
-            let is_of_round = round(sheet.shard.window) == round(window);
-            if sheet.rows.is_empty() || sheet.party != self.subject.party || !is_of_round {
+        for ((sheet, _), signers) in sheets.iter().zip(signers_of_each) {
+            let header = &sheet.header;
+            let own = rows_under(reference, sheet);
+            let is_of_round = round(header.shard.window) == round(window);
+            if own.is_empty() || header.party != self.subject.party || !is_of_round {
                 return Err(Unproven::Row);
             }
-            for row in &sheet.rows {
+            for row in &own {
                 let mut shown = show(row, &engine);
-                shown["stage"] = sheet.shard.window.stage.into();
-                shown["sheet"] = json!(sheet.id);
+                shown["stage"] = header.shard.window.stage.into();
+                shown["sheet"] = json!(sheet.id_in(roster));
                 shown["receipts_of"] = json!(signers);
                 rows.push(shown);
             }
-            others.extend(sheet.others);
+            others.extend(header.load_rows().iter().map(|row| row.reference.clone()));
         }
         let mut proves = self.heading("saved load", &engine, window);
         proves["reference"] = reference.as_str().into();
         proves["rows"] = rows.into();
         proves["limits"] = LIMITS.into();
+        others.remove(reference);
         if !others.is_empty() {
             let count = others.len();
             proves["caution"] = format!(
-                "The file also holds the details and networks of other loads ({count}), which were sent with this one \
-                 before protocol 15."
+                "The file also holds the details and networks of other loads ({count}), which were sent with this one."
             )
             .into();
         }

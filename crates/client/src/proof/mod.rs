@@ -10,12 +10,8 @@ mod export;
 mod loads;
 mod unique_keys;
 
-pub use loads::ShownSheet;
-
 use bulkhead_engine::{Engine, Participant};
-use bulkhead_primitives::{
-    AuctionId, Certificate, Outcome, PublicKey, Roster, Shard, Window, codec,
-};
+use bulkhead_primitives::{AuctionId, Certificate, Outcome, PublicKey, Roster, Window, codec};
 use bulkhead_protocol::{
     bidder::{REPLY_LIST_BYTES_MAX, Welcome},
     load::Reference,
@@ -23,7 +19,7 @@ use bulkhead_protocol::{
     result_view::ResultView,
     results::{Head, ProvedResults},
     roster::RosterHistory,
-    sheet::{Sheet, SheetId},
+    sheet::Sheet,
     voucher::{Disclosure, Voucher, program_digest},
 };
 use serde::{Deserialize, Serialize};
@@ -72,19 +68,12 @@ pub enum Claim {
         /// Shows what was auctioned. Nothing that is signed says so before there is a result.
         result: Option<Box<VouchedResult>>,
     },
-    /// As [`Self::LoadRows`], in the files of releases that showed only whole sheets.
+    /// A load was posted or cancelled in one round, and that was saved. Its terms stay encrypted.
     Load {
         /// The party's name for it.
         reference: Reference,
         /// Each sheet that has a row under that reference, with its receipts.
         sheets: Vec<(Sheet, Vec<Receipt>)>,
-    },
-    /// A load was posted or cancelled in one round, and that was saved. Its terms are not shown.
-    LoadRows {
-        /// The party's name for it.
-        reference: Reference,
-        /// Each sheet that has a row under that reference, with its receipts.
-        sheets: Vec<(ShownSheet, Vec<Receipt>)>,
     },
 }
 
@@ -243,12 +232,7 @@ impl Proof {
                 sheets,
                 result,
             } => self.verify_bids(&roster, *auction, sheets, result.as_deref()),
-            Claim::Load { reference, sheets } => {
-                let whole = |(sheet, receipts)| (ShownSheet::Whole(sheet), receipts);
-                let sheets = Vec::from_iter(sheets.iter().cloned().map(whole));
-                self.verify_load(&roster, reference, &sheets)
-            }
-            Claim::LoadRows { reference, sheets } => self.verify_load(&roster, reference, sheets),
+            Claim::Load { reference, sheets } => self.verify_load(&roster, reference, sheets),
         }
     }
 
@@ -323,8 +307,7 @@ impl Proof {
         // The proof's maker chose its code, so that is not loaded until receipts vouch for its hash.
         let mut signers_of_each = Vec::new();
         for (sheet, receipts) in sheets {
-            let signers = saved_by(roster, sheet.id_in(roster), sheet.header.shard, receipts);
-            signers_of_each.push(signers.ok_or(Unproven::Receipts)?);
+            signers_of_each.push(saved_by(roster, sheet, receipts).ok_or(Unproven::Receipts)?);
             // A sheet of format 11 has the rule's old hash. The round's voucher has the present one.
             let is_vouched_for = sheet.header.carried.is_some() && view.is_some();
             if sheet.header.program != self.subject.program.hash && !is_vouched_for {
@@ -438,15 +421,11 @@ impl VouchedResult {
 }
 
 /// The operators whose receipts for the sheet stand together, if they are a quorum: rule R5.
-fn saved_by(
-    roster: &Roster,
-    id: SheetId,
-    shard: Shard,
-    receipts: &[Receipt],
-) -> Option<Vec<String>> {
+fn saved_by(roster: &Roster, sheet: &Sheet, receipts: &[Receipt]) -> Option<Vec<String>> {
+    let id = sheet.id_in(roster);
     let mut tally = ReceiptTally::default();
     for receipt in receipts {
-        let is_for_sheet = receipt.promise.statement.shard == shard
+        let is_for_sheet = receipt.promise.statement.shard == sheet.header.shard
             && receipt.sheets.iter().any(|(_, named)| *named == id);
         if is_for_sheet && receipt.verify(roster) {
             tally.add(&receipt.promise, roster);

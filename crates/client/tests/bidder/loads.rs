@@ -3,7 +3,7 @@
 use crate::{A_WHILE, away::close, exchange::*, test, test_with};
 use bulkhead_client::{
     Client, Error, Fate, Focus, Post, PostOptions,
-    proof::{Claim, ShownSheet, Unproven, verify_file},
+    proof::{Claim, Unproven, verify_file},
 };
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
@@ -365,7 +365,7 @@ fn a_saved_load_can_be_proved_as_a_bid_can() {
 
         let forged = |forge: fn(&mut Reference, &mut Vec<_>)| {
             let mut proof = proof.clone();
-            let Claim::LoadRows { reference, sheets } = &mut proof.claim else {
+            let Claim::Load { reference, sheets } = &mut proof.claim else {
                 panic!("it is of no load");
             };
             forge(reference, sheets);
@@ -376,10 +376,7 @@ fn a_saved_load_can_be_proved_as_a_bid_can() {
             forged(|_, sheets| sheets[0].1.truncate(4)),
             Unproven::Receipts
         );
-        let cancels_instead = forged(|_, sheets| match &mut sheets[0].0 {
-            ShownSheet::Excerpt(excerpt) => excerpt.rows[0].offer = None,
-            ShownSheet::Whole(_) => panic!("the sheet has no row tree"),
-        });
+        let cancels_instead = forged(|_, sheets| sheets[0].0.header.loads[0].offer = None);
         assert_eq!(cancels_instead, Unproven::Receipts);
         let unknown = shipper.prove_load(0, &7.into()).await;
         assert!(matches!(unknown, Err(Error::NoSavedLoad(_))));

@@ -100,7 +100,6 @@ impl Player {
                     bids: Vec::new(),
                     clear: Bytes::new(),
                     loads: Vec::new(),
-                    has_row_tree: false,
                     carried_rows: None,
                     carried: None,
                     series: None,

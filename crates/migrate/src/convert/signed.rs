@@ -52,7 +52,6 @@ fn header(old: old::sheet::Header) -> Header {
         bids: same(&old.bids),
         clear: old.clear,
         loads: Vec::new(),
-        has_row_tree: false,
         carried_rows: has_rows.then(|| same(&(&old.postings, &old.terms))),
         carried: same(&old.carried),
         series: None,

@@ -160,7 +160,6 @@ impl<'a> Caller<'a> {
             }],
             clear: Bytes::new(),
             loads: Vec::new(),
-            has_row_tree: false,
             carried_rows: None,
             carried: None,
             series: None,

@@ -68,7 +68,6 @@ impl Workers {
             party: PARTY,
             deployment: WINDOW.deployment,
             first_shards: 1,
-            protocol: self.ledger.protocol(),
             roster: self.ledger.roster().clone().into(),
         }
     }

@@ -15,7 +15,6 @@ use bulkhead_mpc_core::PadKeys;
 use bulkhead_primitives::{SeedEpoch, Window};
 use bulkhead_protocol::{
     motion::Program,
-    release::SECOND_PROTOCOL,
     series::Series,
     sheet::{Header, Refusal, SHEET_BYTES_MAX, Sheet, SheetId},
     versions::{self, VersionRange},
@@ -151,7 +150,6 @@ impl<'a> Signer<'a> {
             bids: Vec::new(),
             clear: Bytes::new(),
             loads: Vec::new(),
-            has_row_tree: false,
             carried_rows: None,
             carried: None,
             series: None,
@@ -183,7 +181,6 @@ impl<'a> Signer<'a> {
             json.push(value.map(|value| value.json.clone()));
         }
         header.clear = plaintext.into();
-        header.has_row_tree = !header.loads.is_empty() && self.me.protocol >= SECOND_PROTOCOL;
         self.name_key_if_later(&mut header);
         let genesis = self.me.roster.genesis_of(header.shard.window);
         // The pad follows from the header, whose salt is fresh, so no two sheets share a pad.
