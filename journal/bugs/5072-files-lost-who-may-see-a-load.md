@@ -10,4 +10,7 @@
 
 The preview counts the loads for each audience. An empty cell still leaves a reference its network, or a slip would open a private load. The page's menu has an entry that opens it.
 
+**Open, with no test.** A later independent test showed that the lists of words err both ways. `Marketplace: No`, `Publish: No`, a note `Private load for Acme` and a title `PRIVATE - do not post` go to all, a row `# MC 2` is invited, and a row of sums called `Week 2` can be taken for a load.
+Harmless columns such as `Carrier Notes`, `Dock Access` and `Approved By` are refused. We left those words in the list, since without them `Carrier` or `Access` would open a load to all, and a `#` before the heading ends the refusal.
+
 **Tests.** `audiences.rs` in `language`, and `networks.test.js`.

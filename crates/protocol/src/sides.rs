@@ -1,6 +1,6 @@
 //! Who the two sides of an award are: rule H10 of `docs/protocol/computing.md`.
 
-use crate::input_schema::{InputSchema, InputSpec, SenderRole};
+use crate::input_schema::{InputSchema, InputSpec};
 use bulkhead_primitives::Party;
 
 /// The name of the output that tells a party who has won.
@@ -23,9 +23,8 @@ pub fn owners(
         };
         party.role == winner.role || form.inputs.iter().any(is_for_both)
     };
-    // Where all are of one family, a seller is told by being the only party named, and having an input of its own.
-    let is_own_input = |input: &InputSpec| matches!(input.senders[..], [SenderRole::Parameter(_)]);
-    if form.party_words.len() == 1 && form.inputs.iter().any(is_own_input) {
+    // Where all are of one family, a seller is told only by being the one party that is named.
+    if form.party_words.len() == 1 {
         return named.to_vec();
     }
     named.iter().copied().filter(|it| !is_rival(it)).collect()

@@ -185,7 +185,7 @@ impl Client {
             {
                 receipts.push(Receipt::clone(receipt));
                 if receipts.len() >= self.committee().quorum()
-                    && saved_by(self.roster(), id, sheet.header.shard, &receipts).is_some()
+                    && saved_by(self.roster(), sheet, &receipts).is_some()
                 {
                     return Some(receipts);
                 }

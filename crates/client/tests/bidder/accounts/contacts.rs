@@ -61,6 +61,18 @@ fn a_rival_that_a_parameter_names_is_no_side_of_the_award() {
 }
 
 #[test]
+fn a_seller_of_the_winners_family_is_a_side_of_the_award() {
+    let setup = listing("(seller: Carrier)", vec![vec![CARRIER.to_word()]]);
+    test_with(setup, async |exchange| {
+        let acme = acme(&exchange).await;
+        assert_eq!(send(&acme, privacy::price(0, 5)).await, Fate::Saved);
+        exchange.admin.close(WINDOW).await;
+        let seller = exchange.client(CARRIER).await;
+        assert!(is_given_acmes_contact(&seller, WINDOW, 0).await);
+    });
+}
+
+#[test]
 fn a_parameter_that_is_none_names_no_side_of_the_award() {
     // The first party of the first role has the word of a `None`.
     const SOURCE: &str = "committee 7 tolerating 2;
