@@ -27,13 +27,18 @@ pub(super) fn lag(bench: &mut Bench) {
 
 /// One tick, in which the `deaf` hear nothing, although they are heard.
 fn tick(bench: &mut Bench, deaf: Range<usize>) {
+    tick_losing(bench, |_, to| deaf.contains(&to));
+}
+
+/// `is_lost` is given a message's sender and its receiver.
+fn tick_losing(bench: &mut Bench, is_lost: impl Fn(usize, usize) -> bool) {
     for operator in 0..7 {
         bench.nodes[operator].intake.tick(&bench.ledger);
         bench.drive(operator);
     }
     while !bench.in_flight.is_empty() {
         for (from, to, message) in mem::take(&mut bench.in_flight) {
-            if !deaf.contains(&to.index()) {
+            if !is_lost(from.index(), to.index()) {
                 let intake = &mut bench.nodes[to.index()].intake;
                 intake.receive(from, message, &bench.ledger, &mut bench.random);
                 bench.drive(to.index());
@@ -46,26 +51,50 @@ fn tick(bench: &mut Bench, deaf: Range<usize>) {
 /// but that passes for lag.
 #[test]
 fn a_timely_sheet_counts_although_its_sightings_are_lost_until_the_close() {
-    let sent = LEAD - SECOND;
-    for gap_ms in [900, 1_000, 1_100, 1_500] {
-        let mut bench = scheduled_bench();
-        let sheet = bench.sheet(0, 1);
-        let gap = sent..sent + Duration::from_millis(gap_ms);
-        let mut elapsed = Duration::ZERO;
-        while elapsed < LEAD + 3 * SECOND {
-            elapsed += timing::INTAKE_TICK;
-            lag(&mut bench);
-            set_time(&mut bench, elapsed);
-            if elapsed == sent {
-                bench.send(&sheet, 0..7);
-            }
-            tick(&mut bench, if gap.contains(&elapsed) { 0..7 } else { 0..0 });
-        }
-        assert!(!close_has_moved(&bench));
-        assert_eq!(bench.refusals, [].into(), "a timely sheet is refused");
-        assert!(bench.is_saved(&sheet));
-        assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
+    for gap_ms in GAPS_MS {
+        assert!(!close_has_moved(&save_despite_a_gap(
+            gap_ms,
+            true,
+            3 * SECOND
+        )));
     }
+}
+
+#[test]
+fn so_it_does_if_no_lag_excuses_that_loss() {
+    for gap_ms in GAPS_MS {
+        assert!(close_has_moved(&save_despite_a_gap(
+            gap_ms,
+            false,
+            10 * SECOND
+        )));
+    }
+}
+
+const GAPS_MS: [u64; 4] = [900, 1_000, 1_100, 1_500];
+
+/// Runs for so long past the scheduled close, and requires that the sheet counts.
+fn save_despite_a_gap(gap_ms: u64, is_lagging: bool, past_close: Duration) -> Bench {
+    let sent = LEAD - SECOND;
+    let mut bench = scheduled_bench();
+    let sheet = bench.sheet(0, 1);
+    let gap = sent..sent + Duration::from_millis(gap_ms);
+    let mut elapsed = Duration::ZERO;
+    while elapsed < LEAD + past_close {
+        elapsed += timing::INTAKE_TICK;
+        if is_lagging {
+            lag(&mut bench);
+        }
+        set_time(&mut bench, elapsed);
+        if elapsed == sent {
+            bench.send(&sheet, 0..7);
+        }
+        tick(&mut bench, if gap.contains(&elapsed) { 0..7 } else { 0..0 });
+    }
+    assert_eq!(bench.refusals, [].into(), "a timely sheet is refused");
+    assert!(bench.is_saved(&sheet));
+    assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
+    bench
 }
 
 /// Four honest operators are heard, but hear nobody until after the close. The fifth is in touch, and
@@ -119,6 +148,72 @@ fn a_sheet_that_is_never_sighted_puts_off_a_seal_only_after_a_gap_and_by_a_secon
             tick(&mut bench, if is_gap { 0..7 } else { 0..0 });
         }
     }
+}
+
+/// The gap then moves the close. Another party's sheet reaches all seven as the gap begins.
+#[test]
+fn without_lag_it_puts_off_no_seal_beyond_the_moved_close_and_a_timely_sheet_counts() {
+    let mut bench = scheduled_bench();
+    bench.log_takes_from = vec![0];
+    bench.send(&bench.sheet(0, 1), [0]);
+    let timely = bench.sheet(1, 1);
+    let gap = LEAD - SECOND..LEAD;
+    let mut elapsed = Duration::ZERO;
+    while bench.ledger.seals(SHARD).is_empty() {
+        elapsed += timing::INTAKE_TICK;
+        let close = bench.ledger.deployment(0).unwrap().close_of(SHARD.window);
+        assert!(close < CLOSE + 6 * SECOND);
+        assert!(elapsed <= LEAD + close.since(CLOSE) + SECOND + 2 * timing::INTAKE_TICK);
+        set_time(&mut bench, elapsed);
+        if elapsed == gap.start {
+            bench.send(&timely, 0..7);
+        }
+        tick(&mut bench, if gap.contains(&elapsed) { 0..7 } else { 0..0 });
+    }
+    assert!(close_has_moved(&bench));
+    bench.log_takes_from = Vec::from_iter(0..7);
+    assert_eq!(bench.agreed(), [bench.id(&timely)].into());
+    assert!(bench.is_saved(&timely));
+}
+
+/// Operators 0 to 2 receive nothing from 1.6 s before the close until 0.3 s after it, and the cheaters ignore
+/// the bidder. Its sheet leaves 1.1 s before the close, and again every second from the end of the cut.
+fn counts_despite_a_cut_of_three(is_both_ways: bool) -> bool {
+    let mut bench = scheduled_bench();
+    let sheet = bench.sheet(0, 1);
+    let cut = LEAD - Duration::from_millis(1_600)..LEAD + Duration::from_millis(300);
+    let mut resend_at = cut.end;
+    let mut elapsed = Duration::ZERO;
+    while elapsed < LEAD + 15 * SECOND {
+        elapsed += timing::INTAKE_TICK;
+        set_time(&mut bench, elapsed);
+        if elapsed == LEAD - Duration::from_millis(1_100) {
+            bench.send(&sheet, 3..5);
+        }
+        if elapsed == resend_at && !bench.is_saved(&sheet) {
+            bench.send(&sheet, 0..5);
+            resend_at += SECOND;
+        }
+        tick_losing(&mut bench, |from, to| {
+            cut.contains(&elapsed) && (to < 3 || (is_both_ways && from < 3))
+        });
+    }
+    bench.agreed().contains(&bench.id(&sheet))
+}
+
+#[test]
+fn a_timely_sheet_counts_although_three_are_cut_off_at_the_close_and_two_ignore_it() {
+    assert!(counts_despite_a_cut_of_three(true));
+}
+
+/// An open bug: `journal/bugs/5138-a-one-way-cut-at-the-close.md`.
+#[test]
+#[should_panic(expected = "a one-way cut at the close has lost a timely sheet")]
+fn so_it_does_if_the_three_are_still_heard() {
+    assert!(
+        counts_despite_a_cut_of_three(false),
+        "a one-way cut at the close has lost a timely sheet"
+    );
 }
 
 /// All lose power before the close. Operators 0 to 2 are back at once, and the other honest ones a

@@ -5,10 +5,12 @@ use std::ops::Range;
 
 const ALL_ALONG: Range<f64> = -30.0..300.0;
 
+type Standstill = fn(&mut Scene, Range<usize>, &Range<f64>);
+
 /// Gives by how much the close has moved.
-fn stop_beside_two_dead(operators: Range<usize>, span: Range<f64>) -> f64 {
+fn beside_two_dead(stand_still: Standstill, operators: &Range<usize>, span: &Range<f64>) -> f64 {
     Scene::new().run(|scene| {
-        scene.stop(operators.clone(), &span);
+        stand_still(scene, operators.clone(), span);
         scene.stop(5..7, &ALL_ALONG);
     })
 }
@@ -17,20 +19,33 @@ fn stop_beside_two_dead(operators: Range<usize>, span: Range<f64>) -> f64 {
 fn a_short_standstill_of_one_of_the_last_five_moves_the_close_by_a_few_seconds() {
     for span in [-0.7..0.1, -1.0..0.1, -1.5..-0.7, -1.0..0.7, -2.9..-1.5] {
         for stopped in [0..1, 0..3, 0..5] {
-            let moved = stop_beside_two_dead(stopped.clone(), span.clone());
-            assert!(
-                (2.0..6.0).contains(&moved),
-                "{stopped:?} at {span:?}: {moved}"
-            );
+            for stand_still in [Scene::stop, Scene::pause] {
+                let moved = beside_two_dead(stand_still, &stopped, &span);
+                assert!(
+                    (2.0..6.0).contains(&moved),
+                    "{stopped:?} at {span:?}: {moved}"
+                );
+            }
         }
     }
 }
 
 #[test]
 fn one_that_is_shorter_or_earlier_or_begins_at_the_close_moves_nothing() {
+    for span in [-0.4..0.1, -1.0..-0.5, -2.9..-2.1, -4.0..-2.3, -0.1..1.0] {
+        for stopped in [0..1, 0..3, 0..5] {
+            let moved = beside_two_dead(Scene::pause, &stopped, &span);
+            assert_eq!(moved, 0.0, "{stopped:?} at {span:?}");
+        }
+    }
+}
+
+/// The silence then lasts until the next heartbeat after it.
+#[test]
+fn nor_does_such_a_one_that_loses_what_is_sent_meanwhile() {
     for span in [-0.4..0.1, -1.0..-0.5, -3.2..-2.4, -4.0..-2.6, -0.1..1.0] {
         for stopped in [0..1, 0..3, 0..5] {
-            let moved = stop_beside_two_dead(stopped.clone(), span.clone());
+            let moved = beside_two_dead(Scene::stop, &stopped, &span);
             assert_eq!(moved, 0.0, "{stopped:?} at {span:?}");
         }
     }

@@ -233,14 +233,28 @@ fn every_saved_sheet_is_agreed_whichever_sightings_are_lost() {
 /// would send the sheet again only after the close.
 #[test]
 fn a_timely_sheet_is_saved_although_its_sightings_and_the_first_requests_for_them_are_lost() {
+    let bench = save_despite_a_blip(true, Duration::from_secs(1));
+    assert!(!close_has_moved(&bench));
+}
+
+#[test]
+fn so_it_is_if_no_lag_excuses_that_loss() {
+    let bench = save_despite_a_blip(false, Duration::from_secs(10));
+    assert!(close_has_moved(&bench));
+}
+
+/// Runs for so long past the scheduled close, and requires that the sheet counts.
+fn save_despite_a_blip(is_lagging: bool, past_close: Duration) -> Bench {
     let mut bench = scheduled_bench();
     let sheet = bench.sheet(0, 1);
     let sent = LEAD - timing::RESEND_MIN;
     let blip = sent..sent + Duration::from_secs(1);
     let mut elapsed = Duration::ZERO;
-    while elapsed < LEAD + Duration::from_secs(1) {
+    while elapsed < LEAD + past_close {
         elapsed += timing::INTAKE_TICK;
-        super::broken_rush::lag(&mut bench);
+        if is_lagging {
+            super::broken_rush::lag(&mut bench);
+        }
         for Node { intake, .. } in &mut bench.nodes {
             let clock = CLOSE - LEAD + elapsed;
             intake.set_time(Instant::default() + elapsed, clock, &bench.ledger);
@@ -252,10 +266,10 @@ fn a_timely_sheet_is_saved_although_its_sightings_and_the_first_requests_for_the
         }
         bench.wait(1);
     }
-    assert!(!close_has_moved(&bench));
     assert_eq!(bench.refusals, [].into(), "a timely sheet is refused");
     assert!(bench.is_saved(&sheet));
     assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
+    bench
 }
 
 /// Operator 0 alone is given a flood, which therefore stays pending.

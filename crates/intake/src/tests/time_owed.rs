@@ -16,6 +16,9 @@ pub(super) struct Scene {
     pub has_cheaters: bool,
     /// What it and its peers send each other at a tick is lost.
     pub cut_off: Option<OperatorId>,
+    /// What is sent to them at a tick waits in `unread`.
+    paused: Range<usize>,
+    unread: Vec<(OperatorId, OperatorId, IntakeMessage)>,
 }
 
 impl Scene {
@@ -27,6 +30,8 @@ impl Scene {
             submitted: VecDeque::new(),
             has_cheaters: false,
             cut_off: None,
+            paused: 0..0,
+            unread: Vec::new(),
         }
     }
 
@@ -60,6 +65,7 @@ impl Scene {
             if let Some(cut_off) = self.cut_off {
                 (self.bench.in_flight).retain(|(from, to, _)| ![*from, *to].contains(&cut_off));
             }
+            self.read_or_keep();
             self.bench.deliver();
             let time = self.time();
             while let Some((_, wanted)) = self.submitted.pop_front_if(|(due, _)| *due <= time) {
@@ -89,6 +95,17 @@ impl Scene {
         self.bench.drive(operator);
     }
 
+    /// Those who have woken read what has waited for them, in the order in which it came.
+    fn read_or_keep(&mut self) {
+        let bench = &mut self.bench;
+        let is_kept = |to: &OperatorId| self.paused.contains(&to.index());
+        for (from, to, message) in self.unread.extract_if(.., |(_, to, _)| !is_kept(to)) {
+            let intake = &mut bench.nodes[to.index()].intake;
+            intake.receive(from, message, &bench.ledger, &mut bench.random);
+        }
+        (self.unread).extend(bench.in_flight.extract_if(.., |(_, to, _)| is_kept(to)));
+    }
+
     fn cheat(&mut self) {
         let lag = 100 * self.elapsed();
         for (from, _, message) in &mut self.bench.in_flight {
@@ -110,6 +127,12 @@ impl Scene {
         for node in &mut self.bench.nodes[operators] {
             node.is_up = is_up;
         }
+    }
+
+    /// As `stop`, but their links keep what comes meanwhile, as those of a paused process do.
+    pub fn pause(&mut self, operators: Range<usize>, span: &Range<f64>) {
+        self.stop(operators.clone(), span);
+        self.paused = if self.is_in(span) { operators } else { 0..0 };
     }
 
     /// They run for one tick in every three seconds, all at once, and know why.
