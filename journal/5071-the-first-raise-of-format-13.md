@@ -11,4 +11,4 @@
 
 A cluster that is migrated from format 12 has logged releases already, so it is raised once all seven run this release, or by `admin release`.
 
-**Test.** `a_new_cluster_is_on_the_newest_protocol_before_it_has_a_rule`.
+**Test.** `a_new_cluster_is_on_the_newest_protocol_before_it_has_a_rule`. `one_operator_keeps_no_new_cluster_on_an_old_protocol` used to wait until all seven had the first rule. The seventh now stops before that, so it waits for six. Its assertions are unchanged.

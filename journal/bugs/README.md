@@ -630,6 +630,8 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [5135](5135-a-checksum-that-stores-refuse.md) | A bucket that refused the newer checksum took no record |
 | [5136](5136-a-slewed-clock-told-a-false-close.md) | An agent whose clock was slewed told a false close |
 | [5137](5137-the-told-close-went-by-the-middle-clock.md) | The told close went by the middle clock, and the real one by the third fastest |
+| [5138](5138-a-one-way-cut-at-the-close.md) | A one-way cut at the close loses timely bids (open) |
+| [5139](5139-capitals-in-a-buckets-host.md) | A bucket whose host has a capital letter takes no record (open) |
 | [5161](5161-found-gave-up-at-one-silence.md) | `bulkhead found` gave up at one silence |
 | [5170](5170-a-standing-bid-for-terms-replaces-a.md) | A standing bid for `terms` replaces a load's own reserve |
 | [5171](5171-after-disown-a-standing-bid-wins-what.md) | After `disown`, a standing bid wins what the folder had withdrawn or dropped |

@@ -62,7 +62,13 @@ fn one_operator_keeps_no_new_cluster_on_an_old_protocol() {
         for release in &mut cluster.releases.lock()[..usize::from(LAGGARD)] {
             release.protocols.newest = NEXT;
         }
-        start(cluster, 2).await;
+        for operator in ALL {
+            cluster.boot(operator);
+            cluster.boot_worker(operator, 0);
+        }
+        // The first rule waits for the raise, at which the seventh stops.
+        cluster.ready(&ALL[..6]).await;
+        cluster.enact(&ALL[..6], deploy(program())).await;
         cluster.pass(20).await;
         let failures = std::mem::take(&mut *cluster.failures.lock());
         let [Error::Protocol(LacksProtocol { wanted, .. })] = failures[..] else {
