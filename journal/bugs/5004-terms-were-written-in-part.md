@@ -14,3 +14,9 @@ One planner writes all three, in the request's turn, and a bid and its row share
 
 ## The tests
 In `crates/agent/src/tests/load_orders.rs`: the tests whose names begin with `terms_` or `withdrawn_terms_`, and `a_cancelled_load_takes_terms_in_its_last_auction_and_stays_cancelled`.
+
+## What failed
+An independent test of this mend found two new bugs.
+
+- Terms that were bid or withdrawn by an auction's number also overwrote a waiting change of other freight. If that has other details and terms, it now keeps them, and a note says so. The random check's model had the same mistake. Test: `terms_by_an_auctions_number_leave_a_change_of_other_freight_alone`.
+- A waiting change that could not be signed again kept new terms and withdrawals from the open auction. One that has expired is now left alone. Beside any other, a withdrawal counts in the auction, and says what is left. Tests: `a_waiting_change_that_has_expired_blocks_no_terms`, `a_waiting_change_that_cannot_be_posted_again_blocks_no_withdrawal`.

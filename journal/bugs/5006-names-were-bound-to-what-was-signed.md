@@ -14,3 +14,11 @@ Each route looked a name up in its own way, if at all, and by the rows that its 
 
 ## The tests
 In `crates/agent/src/tests/load_orders.rs`: `after_its_round_a_name_covers_only_an_equal_request`, `a_named_repeat_signs_nothing_whatever_has_become_of_its_loads`.
+
+## What failed
+An independent test of this mend found two new bugs.
+
+- A named cancellation that had come too late could never be sent again under its name. It is now signed anew. Test: `a_named_cancellation_that_was_late_can_be_sent_again`.
+- A name from an earlier round swallowed an equal request that was meant as a new one. A cancellation now gets 409 if its load has been posted again since. Test: `an_earlier_rounds_name_does_not_call_a_running_load_cancelled`.
+
+The second is still open for terms and rows. Terms A, then B, then A under its old name in the next round are the same bytes whether they are a late repeat or a new request. Signing them was the bug above, and 409 would deny a true repeat its answer. So they stay a repeat, and for terms a note says how to give them anew. `an_earlier_rounds_name_can_give_the_same_terms_anew` is expected to fail.

@@ -14,3 +14,6 @@ Both are followed by an order that signs again what this folder can read, and th
 
 ## The tests
 In `crates/agent/src/tests/load_orders.rs`: `withdrawing_all_bids_leaves_this_folders_terms_and_names_anothers`.
+
+## What failed
+An independent test of this mend found that a second `withdraw-all` signed terms again that another device's had withdrawn. It restored this folder's word below any floor. A word below another device's floor now stays withdrawn, and is only named. Test: `withdrawing_all_brings_back_no_terms_that_another_device_has_withdrawn`.

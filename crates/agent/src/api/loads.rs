@@ -99,7 +99,7 @@ struct Options {
     network: Option<String>,
     /// The ids of ended loads whose references are to be tendered again, with commas between them.
     again: Option<String>,
-    /// Let a row of a `POST` replace a live load, and take back a cancellation that has not taken effect.
+    /// Let a row of a `POST` replace a live load. One whose load is being cancelled is passed over all the same.
     #[serde(default)]
     replace: bool,
     /// Take dates that are past and amounts of zero.
@@ -243,6 +243,7 @@ impl Options {
             is_unusual: self.unusual,
             is_single,
             may_replace: self.replace,
+            may_revive: is_single,
             has_whole_spans: false,
         };
         Ok((span, intent))
@@ -420,7 +421,7 @@ async fn signed_rows(
 /// A CSV file has the columns `reference`, the parameters that a poster chooses, and perhaps `withdraw`, `network` and those of the
 /// poster's own inputs, such as `terms.reserve`. If any row is wrong, none is sent. A row changes the live load of its
 /// reference only with `replace`. Without, nothing is signed for a row that is like that load, and any other is refused.
-/// A row is passed over if its load has ended. So it is safe to send a file again.
+/// A row is passed over if its load has ended or is being cancelled. So it is safe to send a file again.
 ///
 /// A date before yesterday or an amount of zero gets 409 without `unusual`. If the open auction awards a load before
 /// its replacement is listed, the replacement is refused, with the event `posting.refused`.
@@ -458,7 +459,7 @@ async fn load(
 /// Post or change one load
 ///
 /// A change makes a new load, with another id, from the next round on. It keeps the rounds and the network that it leaves out.
-/// A reference whose load has ended gets 409, unless `again` has that load's id.
+/// It takes back a cancellation that has not taken effect. A reference whose load has ended gets 409, unless `again` has that load's id.
 #[utoipa::path(put, path = "/v1/loads/{reference}", params(LoadPath, Options, Naming), request_body = LoadBody, responses(PostingAnswer))]
 async fn put_load(
     State(context): Shared,
@@ -536,7 +537,7 @@ async fn cancel(
     (status = OK, description = "It has ended without an award", body = Cancelled),
     (status = ACCEPTED, description = "The cancellation is saved, and takes effect with the next round", body = Cancelled),
     (status = NOT_FOUND, description = "There is no such load", body = Problem),
-    (status = CONFLICT, description = "It is awarded, or may be", body = Problem),
+    (status = CONFLICT, description = "It is awarded, or may be. Or it has been posted again since an earlier round's cancellation under this name", body = Problem),
     (status = GATEWAY_TIMEOUT, description = "The cancellation is sent, but not saved yet. Send the request again", body = Problem),
 ))]
 async fn cancel_load(

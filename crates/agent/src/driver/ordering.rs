@@ -88,14 +88,17 @@ impl Bidder {
         name_slots();
         let mut asked = name.map(|it| order.asked(it));
         // The first of its name may be about to try again in the next window.
-        let repeat = self.answer_repeat(asked.as_ref(), wait).await?;
+        let (repeat, _) = self.answer_repeat(&order, asked.as_ref(), wait).await?;
         if let Some(repeat) = repeat.filter(|it| !it.sent.is_all_late) {
             return Ok(repeat);
         }
         // In our turn, no other request for these references is signed between our look and our signing.
         let turn = arrival.turn(Some(self.calendar().open)).await;
-        if let Some(repeat) = self.answer_repeat(asked.as_ref(), wait).await? {
-            return Ok(repeat);
+        match self.answer_repeat(&order, asked.as_ref(), wait).await? {
+            // Its caller was told to send it again, and it can win nobody an award.
+            (Some(_), Some(unsigned)) if order.only_cancels() => asked = Some(unsigned),
+            (Some(repeat), _) => return Ok(repeat),
+            (None, _) => {}
         }
         turn?;
 
@@ -143,16 +146,19 @@ impl Bidder {
         Ok(plan)
     }
 
-    /// What became of the first request, although some of its loads may have ended since.
+    /// What became of the first request, although some of its loads may have ended since. Unless that was in time, it
+    /// also gives the name for its next attempt.
     async fn answer_repeat(
         &self,
+        order: &LoadOrder,
         asked: Option<&Asked>,
         wait: Duration,
-    ) -> Result<Option<Posted>, Problem> {
+    ) -> Result<(Option<Posted>, Option<Asked>), Problem> {
         let mut answer = None;
         let mut attempt = asked.cloned();
-        while let Some(asked) = attempt {
-            let finding = self.client.earlier_request(self.calendar().open, &asked);
+        while let Some(asked) = &attempt {
+            let open = self.calendar().open;
+            let finding = self.client.earlier_request(open, asked);
             let Some(first) = finding.await.map_err(|it| not_sent(it, "load", &[]))? else {
                 break;
             };
@@ -160,10 +166,44 @@ impl Bidder {
                 .await_tickets(first.window, first.tickets, wait)
                 .await?;
             posted.sent.repeat = true;
+            // In a later round the caller may have meant a new request. One that has signed nothing tells no round.
+            let is_earlier = first.window.round < open.round;
+            if posted.sent.status == BidStatus::Saved {
+                if order.only_cancels() && (is_earlier || posted.sent.postings == Some(0)) {
+                    self.check_still_cancelled(order).await?;
+                } else if is_earlier && matches!(order, LoadOrder::Terms(_)) {
+                    posted.sent.notes.push(format!(
+                        "nothing was sent, since this repeats a request of round {}; to give those terms anew, use another name",
+                        first.window.round
+                    ));
+                }
+            }
             attempt = posted.sent.is_all_late.then(|| asked.after(first.window));
             answer = Some(posted);
         }
-        Ok(answer)
+        Ok((answer, attempt))
+    }
+
+    /// Nobody may take freight for being on its way back, when it has been posted again since its cancellation.
+    async fn check_still_cancelled(&self, order: &LoadOrder) -> Result<(), Problem> {
+        if self.client.is_in_touch() {
+            let catching_up = self.catch_up_on_loads();
+            self.host.timeout(LISTING_PATIENCE, catching_up).await;
+        }
+        let unlisted = self.unlisted_rows().await?;
+        let loads = &self.store.state().market.loads;
+        let spellings = Spellings::of(order.references(), loads, &unlisted);
+        let runs = |it: &&Reference| {
+            let load = loads.get(spellings.stored(it), &unlisted);
+            load.is_some_and(|it| it.state.is_live() && !it.cancel_requested)
+        };
+        let Some(reference) = order.references().into_iter().find(runs) else {
+            return Ok(());
+        };
+        let reason = format!(
+            "nothing was sent, because load {reference} has been posted again since the cancellation that had this name; to cancel it again, use another name"
+        );
+        Err(Problem::new(Kind::Conflict, reason))
     }
 
     async fn sign_order(
@@ -277,7 +317,10 @@ impl Bidder {
         if sent.status == BidStatus::Saved {
             self.let_go_of_drafts(&rows).await?;
         }
-        if let Some(shortfall) = plan.shortfall.filter(|_| sent.status <= BidStatus::Pending) {
+        if let Some(shortfall) = plan
+            .shortfall()
+            .filter(|_| sent.status <= BidStatus::Pending)
+        {
             sent.status = BidStatus::Refused;
             sent.reason = Some(shortfall);
         }
@@ -328,9 +371,11 @@ impl Bidder {
     ) -> Result<(Planned, Vec<Progress>), Problem> {
         self.check_admitted()?;
         let began = self.host.now();
+        let mut must_check = false;
         while self.host.now().since(began) < 2 * TIMEOUT {
             let window = self.calendar().open;
-            let Some(knowledge) = self.learn(client, order, window, began, purpose).await? else {
+            let learning = self.learn(client, order, window, began, purpose, must_check);
+            let Some(knowledge) = learning.await? else {
                 continue;
             };
             let mut elsewhere = Vec::new();
@@ -356,6 +401,14 @@ impl Bidder {
                 Ok(None) => {}
                 // It may have been judged by the next round's calendar.
                 _ if self.calendar().open != window => {}
+                // Nothing is signed for such a row, so only the operators can say that no other device has changed its load.
+                Ok(Some(planned))
+                    if planned.plan.unchanged > 0
+                        && !knowledge.is_checked
+                        && purpose == Purpose::Signing =>
+                {
+                    must_check = true;
+                }
                 Ok(Some(planned)) => return Ok((planned, elsewhere)),
                 Err(problem) => return Err(problem),
             }
@@ -371,6 +424,7 @@ impl Bidder {
         window: Window,
         began: Instant,
         purpose: Purpose,
+        must_check: bool,
     ) -> Result<Option<Knowledge>, Problem> {
         let is_retired = self.calendar().retired_before(window.round).is_some();
         // Whatever another folder has made of the load, a cancellation still means the same.
@@ -379,7 +433,7 @@ impl Bidder {
             return Ok(None);
         }
         let patience = LISTING_PATIENCE.saturating_sub(self.host.now().since(began));
-        let mut is_checked = self.client.is_in_touch();
+        let mut is_checked = must_check || self.client.is_in_touch();
         if is_checked && self.only_cancels_live_loads(order).await? {
             // A dead link is not noticed at once, and what is signed is sent even after the process has ended.
             let catching_up = self.catch_up_on_loads_within(patience);
@@ -455,8 +509,9 @@ impl Bidder {
         let wanting = order.needs_terms_of(&sealable, &self.store.state().market.loads, &unlisted);
         let references = wanting.iter().map(|it| it.reference.clone());
         let terms = references.zip(self.terms_of(&wanting).await?).collect();
-        let other = order.auction_of_other_freight(&self.store.state().market.loads, &unlisted);
-        let terms_in_auction = self.terms_of(other.as_slice()).await?.pop();
+        let others = order.auctions_of_other_freight(&self.store.state().market.loads, &unlisted);
+        let references = others.iter().map(|it| it.reference.clone());
+        let terms_in_auction = references.zip(self.terms_of(&others).await?).collect();
         let undone = match order {
             LoadOrder::Restore(undoing, _) => self.undone(*undoing).await?,
             _ => BTreeMap::new(),
@@ -464,6 +519,7 @@ impl Bidder {
         let room = self.client.room_to_post(window).await;
         let (quota, room) = room.map_err(anyhow::Error::from)?;
         let plan = {
+            let calendar = self.calendar();
             let loads = &self.store.state().market.loads;
             if loads.listed != listed {
                 return Ok(None);
@@ -477,7 +533,8 @@ impl Bidder {
                 loads,
                 unlisted: &unlisted,
                 terms: &terms,
-                terms_in_auction,
+                terms_in_auction: &terms_in_auction,
+                close_of: &|round| calendar.close_of(self.window(round, 0)),
                 undone: &undone,
                 quota,
                 room,
@@ -502,8 +559,14 @@ impl Bidder {
         if is_checked && matches!(order, LoadOrder::Rows(_)) {
             self.check_networks_of(&plan.posts).await?;
         }
-        let (rows, changes) = plan.take_changes();
-        let checked = self.client.check_changes(&changes, plan.seen).await;
+        let (rows, mut changes) = plan.take_changes();
+        let mut checked = self.client.check_changes(&changes, plan.seen).await;
+        // Nothing must keep a withdrawal from the open auction.
+        if let (LoadOrder::Bids(_), Err(Error::Orders(refused))) = (order, &checked)
+            && (refused.iter()).all(|(index, _)| plan.go_without_row(&mut changes[*index]))
+        {
+            checked = self.client.check_changes(&changes, plan.seen).await;
+        }
         checked.map_err(|error| not_sent(error, "load", &rows))?;
         Ok(Some(Planned {
             plan,

@@ -86,6 +86,10 @@ impl Bidder {
         let floor_of = |it: &Progress| it.sheet.sheet.header.series().floor;
         let floors = sheets.iter().filter(|it| !it.is_replaced).map(floor_of);
         let floor = floors.max().unwrap_or(0);
+        // What another device has withdrawn stays so. This folder only repairs what its own request has hit.
+        let of_others = sheets.iter().filter(|it| floor_of(it) > 0 && !is_own(it));
+        let of_others = of_others.filter(|it| !self.client.is_disowned(it, &sheets));
+        let floor_of_others = of_others.map(floor_of).max().unwrap_or(0);
         let sealable = self.sealable_inputs();
         let is_term = |input: u8| {
             let input = self.interface().inputs.get(usize::from(input));
@@ -120,7 +124,7 @@ impl Bidder {
                 continue;
             };
             let undone = all.entry(reference.clone()).or_default();
-            if !is_own(sheet) {
+            if !is_own(sheet) || (!bid.withdrawn && bid.version < floor_of_others) {
                 undone.has_others_terms = true;
                 continue;
             }

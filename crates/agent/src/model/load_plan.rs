@@ -34,8 +34,10 @@ pub struct View<'a> {
     pub unlisted: &'a UnlistedRows,
     /// Those of the loads that the order [needs them of](LoadOrder::needs_terms_of).
     pub terms: &'a BTreeMap<Reference, Terms>,
-    /// Those of the [auction](LoadOrder::auction_of_other_freight) that new terms may not be meant for.
-    pub terms_in_auction: Option<Terms>,
+    /// Those of the [auctions](LoadOrder::auctions_of_other_freight) whose loads are to give way to other freight.
+    pub terms_in_auction: &'a BTreeMap<Reference, Terms>,
+    /// When a round's bidding is due to close.
+    pub close_of: &'a dyn Fn(u64) -> Time,
     /// Only for [`LoadOrder::Restore`].
     pub undone: &'a BTreeMap<Reference, Undone>,
     /// The round's quota of postings.
@@ -79,8 +81,8 @@ pub struct Plan {
     pub unchanged: usize,
     /// The references that are passed over.
     pub ended: Vec<Reference>,
-    /// Why some of the order cannot be done, although the rest is.
-    pub shortfall: Option<String>,
+    /// The references whose waiting changes keep terms that the order withdraws.
+    kept: BTreeSet<Reference>,
     /// For each of a request's rows, whom it offers its load to.
     pub networks: Vec<Option<NetworkName>>,
     pub notes: Vec<String>,
@@ -142,14 +144,19 @@ impl LoadOrder {
         known.filter(|it| it.state.is_live()).collect()
     }
 
-    /// For new terms: the load as it is in auction, if a change with other details waits to take its place.
-    pub fn auction_of_other_freight(&self, loads: &Loads, unlisted: &UnlistedRows) -> Option<Load> {
-        let Self::Terms(NewTerms { reference, .. }) = self else {
-            return None;
+    /// For new terms: each load as it is in auction, if a change with other details waits to take its place.
+    pub fn auctions_of_other_freight(&self, loads: &Loads, unlisted: &UnlistedRows) -> Vec<Load> {
+        if !matches!(self, Self::Terms(_) | Self::Bids(_)) {
+            return Vec::new();
+        }
+        let in_auction = |reference: &Reference| {
+            let shown = loads.get(reference, unlisted)?;
+            let listed = loads.get(reference, &UnlistedRows::new())?;
+            let is_other = listed.parameters != shown.parameters;
+            (listed.state == LoadState::Open && is_other).then_some(listed)
         };
-        let shown = loads.get(reference, unlisted)?;
-        let listed = loads.get(reference, &UnlistedRows::new())?;
-        (listed.state == LoadState::Open && listed.parameters != shown.parameters).then_some(listed)
+        let references = self.references().into_iter();
+        references.filter_map(in_auction).collect()
     }
 }
 
@@ -180,6 +187,36 @@ impl View<'_> {
             Some(run) => load.span.after_run(run.round),
             None => load.span.clone(),
         }
+    }
+
+    fn has_expired(&self, load: &Load) -> bool {
+        matches!(load.span.expiry(), Ok(Some(time)) if time < self.now)
+    }
+
+    /// Whether the load's waiting change has other details and terms than its open auction.
+    fn is_priced_apart(&self, reference: &Reference) -> bool {
+        self.terms_in_auction.get(reference).is_some_and(|it| {
+            it.values().any(Value::is_null) || Some(it) != self.terms.get(reference)
+        })
+    }
+
+    /// That of a change. What it keeps of the live load's never leaves it without a run.
+    fn span_of_change(&self, stated: &Span, live: &Load) -> Span {
+        let next_round = self.window.round + 1;
+        let mut span = stated.over(&self.span_left(live), next_round);
+        let (None, Ok(Some(expiry))) = (stated.first_round, span.expiry()) else {
+            return span;
+        };
+        let misses = |round| match (self.close_of)(round) {
+            close if close == Time::NEVER => expiry < self.now,
+            close => expiry < close,
+        };
+        span.first_round = span.first_round.filter(|it| !misses(*it));
+        if stated.expires.is_none() && misses(next_round) {
+            span.expires = None;
+            span.last_round = None;
+        }
+        span
     }
 
     /// For a row that changes nothing but the load's terms.
@@ -251,7 +288,7 @@ impl View<'_> {
                         revived.push(&row.reference);
                     }
                     if !intent.has_whole_spans {
-                        span = span.over(&self.span_left(live), self.window.round + 1);
+                        span = self.span_of_change(&span, live);
                     }
                 }
             }
@@ -331,19 +368,17 @@ impl View<'_> {
             && intent.again.contains(&id)
         {
             return Err(conflict(&format!(
-                "load {reference} has not ended, so `again` cannot name it; to change it or take back its cancellation, give `replace=true`"
+                "load {reference} has not ended, so `again` cannot name it; to change it, give `replace=true`"
             )));
         }
         let reason = match load.effect_of_posting(&intent.again) {
             Effect::New => return Ok(Verdict::Sign(None)),
+            Effect::Revives if !intent.may_revive => format!("load {reference} is being cancelled"),
             Effect::Replaces | Effect::Revives if intent.may_change() => {
                 // The row is signed even if nothing in it is new, since nobody may learn whether its terms are.
                 return Ok(Verdict::Sign(Some(load.into())));
             }
-            Effect::Replaces => return self.compare(row, load),
-            Effect::Revives => format!(
-                "load {reference} is being cancelled; to take that back, give `replace=true`"
-            ),
+            Effect::Replaces | Effect::Revives => return self.compare(row, load),
             Effect::TendersAgain(reason) if intent.is_single => return Err(conflict(&reason)),
             Effect::TendersAgain(reason) => reason,
         };
@@ -429,10 +464,7 @@ impl View<'_> {
                 "nothing was sent, because `{name}` is missing; give all the inputs that load {reference} has"
             )));
         }
-        let is_priced_apart = self.terms_in_auction.as_ref().is_some_and(|it| {
-            it.values().any(Value::is_null) || Some(it) != self.terms.get(reference)
-        });
-        if open.is_some() && is_priced_apart && !new.is_unusual {
+        if open.is_some() && self.is_priced_apart(reference) && !new.is_unusual {
             let reason = format!(
                 "nothing was sent, because these terms would count both in the open auction of load {reference} and for its waiting change, which has other details and terms. To give them to the change alone, send that again"
             );
@@ -468,6 +500,10 @@ impl View<'_> {
                 bids: terms.iter().map(bid).collect::<Result<_, Problem>>()?,
             });
         }
+        // A waiting change that has expired will not run.
+        if open.is_some() && self.has_expired(&load) {
+            return Ok(plan);
+        }
         // A bid rests for the load's later runs, unless a row takes that load's place.
         let is_replaced = self.loads.has_waiting_row(reference, self.unlisted);
         if open.is_none() || (is_replaced && !load.cancel_requested) {
@@ -483,6 +519,7 @@ impl View<'_> {
         }
         let mut plan = Plan::default();
         let mut kept = Vec::new();
+        let mut apart = BTreeSet::new();
         for bid in bids {
             plan.amendments.push(Amendment {
                 row: bid.row,
@@ -490,12 +527,18 @@ impl View<'_> {
                 bids: vec![bid.order.clone()],
             });
             let waiting = bid.reference.as_ref().and_then(|it| {
-                let load = self.load(it).filter(|it| !it.cancel_requested)?;
+                let will_run = |it: &Load| !it.cancel_requested && !self.has_expired(it);
+                let load = self.load(it).filter(will_run)?;
                 Some((it, load, self.terms.get(it)?.clone()))
             });
             let Some((reference, load, mut terms)) = waiting else {
                 continue;
             };
+            // The caller has named an auction, and that is not for this freight.
+            if self.is_priced_apart(reference) {
+                apart.insert(reference);
+                continue;
+            }
             let name = &self.interface.inputs[usize::from(bid.order.input)].name;
             if terms.remove(name).is_none() && bid.order.value.is_none() {
                 continue;
@@ -515,7 +558,17 @@ impl View<'_> {
                     continue;
                 }
             }
-            self.post_again(&mut plan, &self.row_like(bid.row, &load, terms)?, &load)?;
+            let row = self.row_like(bid.row, &load, terms);
+            match row.and_then(|row| self.post_again(&mut plan, &row, &load)) {
+                Err(_) if bid.order.value.is_none() => kept.push(reference),
+                outcome => outcome?,
+            }
+        }
+        if !apart.is_empty() {
+            plan.notes.push(format!(
+                "it counts in the open auction only. The change that waits for {} has other details, and keeps its own terms",
+                named(apart)
+            ));
         }
         if !plan.posts.is_empty() {
             plan.notes.push(format!(
@@ -523,12 +576,7 @@ impl View<'_> {
                 named(plan.posts.iter().map(|it| &it.reference))
             ));
         }
-        plan.shortfall = (!kept.is_empty()).then(|| {
-            format!(
-                "the withdrawal is for the open auction alone. The change that waits for {} keeps its terms, since your quota is full or another device has sealed some; cancel the load if it must not run with them",
-                named(kept)
-            )
-        });
+        plan.kept = kept.into_iter().cloned().collect();
         Ok(plan)
     }
 
@@ -621,6 +669,27 @@ impl Plan {
         self.posts.push(post);
         self.rows.push(row.row);
         Ok(())
+    }
+
+    /// Why some of the order cannot be done, although the rest is.
+    pub fn shortfall(&self) -> Option<String> {
+        (!self.kept.is_empty()).then(|| {
+            format!(
+                "the withdrawal is for the open auction alone. The change that waits for {} keeps its terms, since your quota is full, another device has sealed some, or it cannot be posted again; cancel the load if it must not run with them",
+                named(&self.kept)
+            )
+        })
+    }
+
+    /// For a change whose row the client will not sign. Says whether it was a withdrawal of terms, which now goes without it.
+    pub fn go_without_row(&mut self, change: &mut LoadChange) -> bool {
+        let withdraws = !change.bids.is_empty() && change.bids.iter().all(|it| it.value.is_none());
+        let Some(post) = change.post.take_if(|_| withdraws) else {
+            return false;
+        };
+        self.kept.insert(post.reference);
+        self.notes.clear();
+        true
     }
 
     fn pass_over(&mut self, reference: &Reference, reason: &str) {

@@ -111,8 +111,11 @@ pub struct Intent {
     pub is_unusual: bool,
     /// The request is about one load alone, so it is no old file.
     pub is_single: bool,
-    /// A row may change a live load, and take back a cancellation that is not listed yet.
+    /// A row may change a live load.
     pub may_replace: bool,
+    /// A row may take back a cancellation that is not listed yet. None of a file may, since it can be older than that.
+    #[serde(skip)]
+    pub may_revive: bool,
     /// What a row's span leaves out is not the live load's, but the default.
     pub has_whole_spans: bool,
 }
@@ -131,6 +134,7 @@ impl Intent {
             is_unusual: true,
             is_single: false,
             may_replace: true,
+            may_revive: true,
             has_whole_spans: true,
         }
     }

@@ -132,16 +132,15 @@ fn taking_back_a_cancellation_never_tenders_an_awarded_load() {
         let rows = file(&["A,100,900"]);
         let advice = office.must("POST", "loads", rows.clone()).await;
         assert!(
-            advice["notes"].to_string().contains("replace=true"),
+            advice["notes"].to_string().contains("being cancelled"),
             "{advice}"
         );
         let again = format!("loads?again={}", office.get("loads/A").await["id"]);
         assert_eq!(office.ask("POST", &again, rows.clone()).await.0, 409);
-        office
-            .must("POST", "loads?replace=true", rows.clone())
-            .await;
+        office.must("PUT", "loads/A", body(100, 900)).await;
         assert_eq!(office.get("loads/A").await["cancel_requested"], false);
         sell(&mut market, &office).await;
+        assert_eq!(office.ask("PUT", "loads/A", body(100, 900)).await.0, 409);
         office.must("POST", "loads?replace=true", rows).await;
         market.close(1).await;
         assert_eq!(sell(&mut market, &office).await, json!([["A", 100, 900]]));
@@ -678,5 +677,192 @@ fn loads_may_be_called_cancel_and_resume() {
             assert_eq!((status, &load["reference"]), (202, &json!(reference)));
         }
         office.must("POST", "loads/cancel", json!(["A"])).await;
+    });
+}
+
+#[test]
+fn replacing_one_row_of_a_file_takes_back_no_cancellation() {
+    in_market(1, Setup::default(), async |mut market| {
+        let office = market.folder(SHIPPER, "office").await;
+        let rows = |second| file(&["A,100,900", second]);
+        office.must("POST", "loads", rows("B,200,900")).await;
+        assert_eq!(office.ask("DELETE", "loads/A", NOTHING).await.0, 202);
+        let answer = office.must("POST", "loads?replace=true", rows("B,250,900"));
+        assert_eq!(answer.await["ended"], json!(["A"]));
+        market.close(1).await;
+        assert_eq!(sell(&mut market, &office).await, json!([["B", 250, 900]]));
+    });
+}
+
+#[test]
+fn withdrawing_all_brings_back_no_terms_that_another_device_has_withdrawn() {
+    with_a_load(Setup::default(), async |mut market, office| {
+        office.must("PUT", "loads/A/terms", terms_of(950)).await;
+        let laptop = market.folder(SHIPPER, "laptop").await;
+        for folder in [&laptop, &office] {
+            market.exchange.world.sleep(TIMEOUT).await;
+            folder.must("DELETE", "rounds/1/bids", NOTHING).await;
+        }
+        assert_eq!(sell(&mut market, &office).await, json!([]));
+    });
+}
+
+#[test]
+fn terms_by_an_auctions_number_leave_a_change_of_other_freight_alone() {
+    for (method, terms) in [
+        ("DELETE", NOTHING),
+        ("PUT", terms_of(9500)["terms"].clone()),
+    ] {
+        with_a_load(Setup::default(), async |mut market, office| {
+            office.must("PUT", "loads/A", body(50, 600)).await;
+            let answer = office.must(method, "rounds/1/bids/terms/0/0", terms).await;
+            assert!(answer["notes"].to_string().contains("keeps its own terms"));
+            market.close(1).await;
+            assert_eq!(sell(&mut market, &office).await, json!([["A", 50, 600]]));
+        });
+    }
+}
+
+#[test]
+fn a_file_is_not_called_saved_by_a_device_that_is_cut_off() {
+    with_a_load(Setup::default(), async |market, office| {
+        let world = &market.exchange.world;
+        let send = || office.ask("POST", "loads", file(&["A,100,900"]));
+        assert_eq!(send().await.0, 200);
+        let laptop = market.folder(SHIPPER, "laptop").await;
+        world.sleep(TIMEOUT).await;
+        market.cut_off(&office);
+        laptop.must("PUT", "loads/A", body(100, 3000)).await;
+        world.sleep(3 * TIMEOUT).await;
+        assert_eq!(send().await.0, 503);
+    });
+}
+
+#[test]
+fn an_earlier_rounds_name_does_not_call_a_running_load_cancelled() {
+    with_a_load(Setup::default(), async |mut market, office| {
+        let cancel = |name| named(&office, name, "DELETE loads/A", NOTHING);
+        assert_eq!(cancel("a").await, (202, false));
+        office
+            .must("PUT", "loads/A?last_round=9", body(100, 900))
+            .await;
+        market.close(1).await;
+        assert_eq!(cancel("a").await, (409, false));
+        assert_eq!(cancel("b").await, (202, false));
+        market.close(1).await;
+        assert_eq!(cancel("b").await, (200, true));
+        assert_eq!(cancel("c").await, (200, false));
+        let again = format!("loads/A?again={}", office.get("loads/A").await["id"]);
+        office.must("PUT", &again, body(100, 900)).await;
+        market.close(1).await;
+        assert_eq!(cancel("c").await, (409, false));
+    });
+}
+
+/// Nothing tells this request from a late repeat of the first, which must not undo the second.
+#[test]
+#[should_panic(expected = "a name from an earlier round has swallowed new terms")]
+fn an_earlier_rounds_name_can_give_the_same_terms_anew() {
+    with_a_load(Setup::default(), async |mut market, office| {
+        let give = |name, reserve| named(&office, name, "PUT loads/A/terms", terms_of(reserve));
+        assert_eq!(give("low", 400).await, (200, false));
+        assert_eq!(give("high", 950).await, (200, false));
+        market.close(1).await;
+        assert_eq!(give("low", 400).await.0, 200);
+        let awards = sell(&mut market, &office).await;
+        let bug = "a name from an earlier round has swallowed new terms";
+        assert_eq!(awards, json!([["A", 100, 400]]), "{bug}");
+    });
+}
+
+#[test]
+fn a_named_cancellation_that_was_late_can_be_sent_again() {
+    with_a_load(Setup::default(), async |mut market, office| {
+        let world = market.exchange.world.clone();
+        let cancel = |line| named(&office, "a", line, NOTHING);
+        world.sleep(TIMEOUT).await;
+        market.cut_off(&office);
+        assert_eq!(cancel("DELETE loads/A?wait_ms=500").await.0, 504);
+        market.close(1).await;
+        reconnect(&market, &office);
+        world.sleep(3 * TIMEOUT).await;
+        assert_eq!(cancel("DELETE loads/A").await, (202, false));
+        assert_eq!(cancel("DELETE loads/A").await, (202, true));
+        market.close(1).await;
+        assert_eq!(office.get("loads/A").await["state"], "cancelled");
+    });
+}
+
+/// The path of a load that expires after so many seconds.
+async fn expiring(folder: &Folder, reference: &str, seconds: u64) -> String {
+    let client = &folder.context.bidder().await.ok().unwrap().client;
+    let time = client.exchange_time() + Duration::from_secs(seconds);
+    let time = jiff::Timestamp::from_microsecond(time.unix_micros as i64).unwrap();
+    format!("loads/{reference}?expires={time}")
+}
+
+/// Has the open round close after so many seconds, and each later one after as many more.
+async fn close_every(market: &Market, seconds: u64) {
+    let world = &market.exchange.world;
+    let period = Duration::from_secs(seconds);
+    let schedule = Schedule {
+        round: market.window.round,
+        close: world.now() + period,
+        period,
+    };
+    let change = Change::Reschedule {
+        deployment: 0,
+        schedule,
+    };
+    market.exchange.admin.change(change).await.unwrap();
+    world.sleep(Duration::from_secs(5)).await;
+}
+
+#[test]
+fn a_waiting_change_that_has_expired_blocks_no_terms() {
+    with_a_load(Setup::default(), async |mut market, office| {
+        let path = expiring(&office, "A", 10).await;
+        office.must("PUT", &path, body(100, 900)).await;
+        market.exchange.world.sleep(TIMEOUT).await;
+        office.must("PUT", "loads/A/terms", terms_of(100)).await;
+        office
+            .must("DELETE", "rounds/1/bids/terms/0/0", NOTHING)
+            .await;
+        for _ in 0..2 {
+            assert_eq!(sell(&mut market, &office).await, json!([]));
+        }
+    });
+}
+
+#[test]
+fn a_waiting_change_that_cannot_be_posted_again_blocks_no_withdrawal() {
+    with_a_load(Setup::default(), async |market, office| {
+        let path = expiring(&office, "A", 900).await;
+        office.must("PUT", &path, body(100, 900)).await;
+        close_every(&market, 600).await;
+        let (status, answer) = office
+            .ask("DELETE", "rounds/1/bids/terms/0/0", NOTHING)
+            .await;
+        assert_eq!((status, sheets(&office, 1).await), (409, 2), "{answer}");
+        assert!(answer.to_string().contains("for the open auction alone"));
+    });
+}
+
+#[test]
+fn a_change_is_not_refused_for_the_span_that_it_keeps() {
+    in_market(1, Setup::default(), async |mut market| {
+        let office = market.folder(SHIPPER, "office").await;
+        let path = expiring(&office, "A", 900).await;
+        office.must("PUT", &path, body(100, 900)).await;
+        office
+            .must("PUT", "loads/B?every=5&last_round=9", body(200, 900))
+            .await;
+        market.close(1).await;
+        close_every(&market, 600).await;
+        office.must("PUT", "loads/A", body(120, 900)).await;
+        let path = expiring(&office, "B", 1500).await;
+        office.must("PUT", &path, body(220, 900)).await;
+        assert_eq!(office.get("loads/A").await["span"]["last_round"], 2);
+        assert_eq!(office.get("loads/B").await["span"]["first_round"], 2);
     });
 }

@@ -107,7 +107,7 @@ struct AddOptions {
     #[arg(long, hide = true, alias = "unrecorded", action = clap::ArgAction::Count)]
     #[serde(skip)]
     repost: u8,
-    /// Replace live loads that differ, and take back cancellations that have not taken effect
+    /// Replace live loads that differ
     #[arg(long)]
     replace: bool,
     /// Take dates that are past and amounts of zero

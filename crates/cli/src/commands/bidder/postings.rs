@@ -66,7 +66,7 @@ pub struct Again {
     /// Post references whose loads have expired
     #[arg(long)]
     repost: bool,
-    /// Replace live loads that differ, and take back cancellations that have not taken effect
+    /// Replace live loads that differ
     #[arg(long)]
     replace: bool,
     /// Offer them to this network of yours alone, or with '' to all [default: as the reference's last load was]

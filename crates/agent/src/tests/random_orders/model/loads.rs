@@ -118,6 +118,13 @@ impl<'a> Model<'a> {
         ends.filter(|(load, _)| load.reference == self.reference)
     }
 
+    /// As the round has listed them.
+    fn miles_in(&self, round: u64) -> Option<u32> {
+        let close = self.history.closes.get(round.checked_sub(1)? as usize)?;
+        let listed = close.live.iter().find(|it| it.reference == self.reference);
+        listed.map(|it| it.miles)
+    }
+
     /// A row that was signed as its load ended is saved, and then refused by the ledger. Its owner gets an event.
     fn refused_by_the_ledger(&self, state: &State, round: u64, turn: &Turn) -> Vec<State> {
         let is_refused = self.ends(round).any(|(_, it)| *it == Ending::Refused);
@@ -140,6 +147,10 @@ impl<'a> Model<'a> {
             Life::Unused => vec![anew(false)],
             // Whatever the answer says, a file without `replace` changes no live load.
             Life::Live(_) | Life::Cancelled(_) if posting.form == Form::File => {
+                return vec![state.clone()];
+            }
+            // Nor does any file take back a cancellation.
+            Life::Cancelled(_) if posting.form != Form::Single && turn.is_calm => {
                 return vec![state.clone()];
             }
             Life::Live(load) => load.replacements(row, posting, round),
@@ -175,14 +186,18 @@ impl<'a> Model<'a> {
         let (Life::Live(load) | Life::Cancelled(load)) = &mut whole.life else {
             return self.refused_by_the_ledger(state, round, turn);
         };
+        // A bid by an auction's number leaves alone a waiting change with other details and terms.
+        let is_by_number = matches!(turn.request.order, Order::ReserveAsBid { .. });
+        let is_apart = is_by_number && self.miles_in(round).is_some_and(|it| it != load.miles);
+        let is_surely_apart = is_apart && turn.is_calm && state.auction != Some(load.terms);
         load.terms = changed(load.terms, change);
         whole.auction = state.auction.map(|it| changed(it, change));
         whole.is_changed = true;
 
-        let mut states = vec![whole.clone()];
+        let mut states = Vec::from_iter((!is_surely_apart).then(|| whole.clone()));
         // Another device may outrank either part.
         let is_outranked = turn.is_contested && turn.claim.fate == Fate::MayCount;
-        if is_outranked || is_for_the_auction_alone(turn.request) {
+        if is_apart || is_outranked || is_for_the_auction_alone(turn.request) {
             states.push(whole.with(state.life.clone()));
         }
         if is_outranked {

@@ -71,7 +71,12 @@ fn turns<'a>(history: &'a History, claims: &[Claim], subject: Subject) -> Vec<Tu
             let its_round = history.earliest_round_at(other.sent);
             is_in_doubt && its.last_round >= round && its_round <= claim.last_round
         });
-        let is_alone = !(others.clone()).any(|(_, its)| overlap(&its.during, &claim.during));
+        let is_beside = |its: &Claim| overlap(&its.during, &claim.during);
+        let is_alone = match request.order {
+            // A request for any other subject may overtake it.
+            Order::WithdrawAll { .. } => claims.iter().filter(|it| is_beside(it)).count() == 1,
+            _ => !others.clone().any(|(_, its)| is_beside(its)),
+        };
         let mut turn = Turn {
             number,
             request,
