@@ -17,3 +17,5 @@ In `crates/agent/src/tests/load_orders.rs`: `withdrawing_all_bids_leaves_this_fo
 
 ## What failed
 An independent test of this mend found that a second `withdraw-all` signed terms again that another device's had withdrawn. It restored this folder's word below any floor. A word below another device's floor now stays withdrawn, and is only named. Test: `withdrawing_all_brings_back_no_terms_that_another_device_has_withdrawn`.
+
+Seed 607 of the random check's `all_kinds_at_the_quota` shows a case that is still open. A device that is partly cut off signs `withdraw-all` without having seen another device's new terms. It gets 412, and the auction runs on the load's earlier terms. By reading, its floor takes back the amendment, and has no withdrawal beside it for a slot that it did not know.
