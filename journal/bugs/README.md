@@ -632,6 +632,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [5137](5137-the-told-close-went-by-the-middle-clock.md) | The told close went by the middle clock, and the real one by the third fastest |
 | [5138](5138-a-one-way-cut-at-the-close.md) | A one-way cut at the close loses timely bids (open) |
 | [5139](5139-capitals-in-a-buckets-host.md) | A bucket whose host has a capital letter takes no record (open) |
+| [5140](5140-a-freeze-too-short-to-move-the-close.md) | A freeze that is too short to move the close can cost a bid of the last moment |
 | [5161](5161-found-gave-up-at-one-silence.md) | `bulkhead found` gave up at one silence |
 | [5170](5170-a-standing-bid-for-terms-replaces-a.md) | A standing bid for `terms` replaces a load's own reserve |
 | [5171](5171-after-disown-a-standing-bid-wins-what.md) | After `disown`, a standing bid wins what the folder had withdrawn or dropped |

@@ -275,17 +275,29 @@ fn no_sheet_is_left_in_a_socket_at_the_close() {
 }
 
 /// The first sheet of each carrier reaches its sockets 100 ms before the close, and the second just after it.
+const TIMELY_AND_LATE: [(u64, i64); 2] = [(2, -100), (3, 1)];
+
 #[test]
+fn nor_by_workers_that_stand_still_over_the_close() {
+    for has_bid in [true, false] {
+        stand_still_over_the_close(has_bid, &TIMELY_AND_LATE[..1]);
+    }
+}
+
+/// An open bug: `journal/bugs/5140-a-freeze-too-short-to-move-the-close.md`.
+#[test]
+#[should_panic(expected = "a later frame has made a timely sheet late")]
 fn nor_by_workers_that_stand_still_over_the_close_which_take_no_later_one() {
-    stand_still_over_the_close(true);
+    stand_still_over_the_close(true, &TIMELY_AND_LATE);
 }
 
 #[test]
+#[should_panic(expected = "a later frame has made a timely sheet late")]
 fn nor_on_links_that_have_been_silent_until_then() {
-    stand_still_over_the_close(false);
+    stand_still_over_the_close(false, &TIMELY_AND_LATE);
 }
 
-fn stand_still_over_the_close(has_bid: bool) {
+fn stand_still_over_the_close(has_bid: bool, sendings: &[(u64, i64)]) {
     long_round().run(38, async |site| {
         let mut crowd = crowd(site, CROWD, 7).await;
         site.at(0, -1_100).await;
@@ -294,7 +306,7 @@ fn stand_still_over_the_close(has_bid: bool) {
         }
         site.at(0, -150).await;
         (0..7).for_each(|operator| site.worker(operator, 0).pause());
-        for (version, millis) in [(2, -100), (3, 1)] {
+        for &(version, millis) in sendings {
             site.at(0, millis).await;
             for caller in crowd.iter().flatten() {
                 caller.send(&Request::Submit(vec![caller.sheet(0, version)]));
@@ -303,12 +315,16 @@ fn stand_still_over_the_close(has_bid: bool) {
         site.at(0, 150).await;
         (0..7).for_each(|operator| site.worker(operator, 0).resume());
         site.at(0, 2_000).await;
+        let mut timely = Vec::new();
         for callers in &crowd {
             let mut caller = Caller::of(site, 0, callers[0].party).await;
-            let timely = caller.submit(caller.sheet(0, 2)).await;
-            assert_eq!(timely, Ok(Basis::AgreedSet));
+            timely.push(caller.submit(caller.sheet(0, 2)).await);
             assert_eq!(caller.submit(caller.sheet(0, 3)).await, Err(Refusal::Late));
         }
+        assert!(
+            timely.iter().all(|it| *it == Ok(Basis::AgreedSet)),
+            "a later frame has made a timely sheet late: {timely:?}"
+        );
     });
 }
 
