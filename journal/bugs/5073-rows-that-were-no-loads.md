@@ -12,6 +12,8 @@ The reader sees one file, so it is the planner that doubts `123` after `00123`. 
 
 **What failed.** The first rule refused `PO-C` below `PO-A` and `PO-B`, since two of its amounts were their sums. The random check of orders met that at once. Sums alone now count only against a reference that begins otherwise than the one above it.
 
+An older test posted `=8` in a file, to see the export guard it. It now expects the refusal, and posts that load by itself.
+
 **Tests.** `a_row_of_totals_is_no_load` and `a_reference_that_a_spreadsheet_has_changed_is_refused`.
 
 **Cost.** None that showed. An agent read a file of 50,000 loads in 530 to 660 ms of processor time, against 530 to 610 ms before, in three runs each on a busy machine with a development build.

@@ -48,7 +48,8 @@ fn a_file_of_loads_is_refused_whole_if_a_row_is_wrong_or_looks_like_a_slip() {
         let request = format!("POST /v1/loads?wait_ms=300000{flags}");
         doubts(shipper.upload(&request, &format!("{COLUMNS}\n{}", rows.join("\n"))))
     };
-    let file = [load("PO 7/ü", "2400"), load("=8", "900")];
+    assert_eq!(upload("", &[load("=8", "900")]), json!([422, null, [2]]));
+    let file = [load("PO 7/ü", "2400"), load("8", "900")];
     for _ in 0..2 {
         assert_eq!(upload("", &file), json!([200, null, []]));
     }
@@ -74,6 +75,11 @@ fn a_file_of_loads_is_refused_whole_if_a_row_is_wrong_or_looks_like_a_slip() {
         shipper.ask("GET /v1/loads", "").1["counts"],
         json!({"waiting": 2})
     );
+    // A file refuses a formula as a reference, but a request for one load takes it.
+    let parameters = &shipper.ask("GET /v1/loads/8", "").1["parameters"];
+    let body = json!({ "parameters": parameters }).to_string();
+    let request = "PUT /v1/loads/%3D8?wait_ms=300000";
+    assert_eq!(shipper.ask(request, &body).0, 200);
     assert!(shipper.text("/v1/loads.csv").contains("\n'=8,waiting,"));
 
     // The file does not undo a cancellation that is not listed yet. To post that one load does.
