@@ -78,7 +78,9 @@ impl Cluster {
     fn site(&self, operator: u8) -> Site<'_> {
         let file = self.path(&format!("operator-{operator}/operator.toml"));
         let config: Operator = toml::from_str(&fs::read_to_string(&file).unwrap()).unwrap();
-        let (key, cold) = (self.key(operator), Some(self.cold(operator)));
+        let key = self.key(operator);
+        let has_store = file.with_file_name("cold").exists();
+        let cold = has_store.then(|| self.cold(operator));
         Site::open(
             &self.runtime,
             &config.read_from(&file),
