@@ -1,4 +1,4 @@
-# Open: new folder
+# Open: journal intake-\S+ it is damaged
 """A migration's `report`, `plan` and `sign` pass over a damaged intake journal. `finish` fails on it, when the old release, which would mend it, may
 no longer run.
 --control: no damage."""
