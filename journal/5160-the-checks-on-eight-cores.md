@@ -34,3 +34,4 @@ Each kind of stage has its own lanes. On 8 cores three stages on real processes 
 - We guessed that a warm build would be small. The workspace alone takes 73 processor minutes, and the libraries only about 13. So any edit to `protocol` costs ten minutes of the whole machine.
 - The first whole run shared the machine with builds and other clusters, at a load of 100 to 190. Demos did not start within their minute, and the idle simulations hardly ran. Run CI on a machine that does nothing else.
 - Three scripts of open bugs stopped showing them after other mends, and two of those only because they counted on auctions' numbers or on another bug. An expected failure needs as much upkeep as a test.
+- The real tests are the long path: at four at a time beside the browsers, they get under two cores. No whole run on an idle machine has been timed yet.

@@ -9,3 +9,5 @@
 **Mend.** The page gives `replace` only after the agent has named the rows that differ and the user has agreed. The span stays.
 
 **Tests.** "a file that is sent again keeps its deadline, and undoes no later change" in `postings.test.js`, and "neither a file nor the form replaces a load unasked" in `clicks.test.js`.
+
+**Left.** A second reader found two browser tests weaker. None now sees "posting refused", or the words for a change that came after the award, and one no longer goes back from the preview of a file that is sent again.

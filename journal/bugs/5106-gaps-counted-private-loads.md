@@ -11,3 +11,5 @@
 Private loads go first, and not last, since either shows only their total. A rule that gives out trucks in the order of auctions, as `freight` does, then serves a shipper's own network first. Among one shipper's private loads of one round, the order is no longer that of their references.
 
 **Test.** `the_gaps_between_loads_count_no_posters_private_ones` in `protocol`.
+
+**Left.** A second reader found two checks weaker. The client's test of networks no longer has private and open loads in turn, and the lab's oracle takes the order of ids from the product's `Turn::of`.

@@ -603,6 +603,7 @@ The bugs that are still open are the [known issues](../../README.md#known-issues
 | [5008](5008-one-reference-had-two-forms.md) | One reference was two loads, and two had no address |
 | [5009](5009-a-cancellation-counted-after-503.md) | A cancellation that got 503 took effect |
 | [5010](5010-a-floors-fate-was-hidden.md) | `withdraw-all` hid its own fate |
+| [5011](5011-seeds-that-the-check-of-orders-fails.md) | Seeds that the check of orders fails |
 | [5052](5052-a-refusal-was-called-a-wrong-result.md) | `day.py` called a refusal a wrong result |
 | [5070](5070-a-carrier-number-was-misread.md) | A carrier number was misread, and opened a second account |
 | [5071](5071-a-revoked-carrier-read-private-loads.md) | A revoked carrier read private loads, and could not be removed by its number |
