@@ -19,7 +19,7 @@ Beyond 60 the gain is small for each test that leaves, so the line is at 20 s. T
 
 ## Side by side
 
-Each kind of stage has its own lanes. On 8 cores three stages on real processes run at once, and simulations and lints have idle priority.
+Each kind of stage has its own lanes. On 8 cores two stages on real processes run at once, and simulations and lints have idle priority.
 
 | option | outcome |
 | --- | --- |
@@ -27,6 +27,7 @@ Each kind of stage has its own lanes. On 8 cores three stages on real processes 
 | Share built libraries between clones | Rejected. Cargo goes by files' times, so an older checkout could run a newer one's code |
 | Keep installed tools outside the clone | Done. `cargo-deny`, `wasm-bindgen` and the browser's Rust are made once on a machine, and a fresh one still installs them |
 | Take `cargo-deny` from conda-forge | It has only 0.19 |
+| Three stages on real processes at once | They filled all eight cores, so the simulations got almost nothing. With further tests beside them, one of the phone's ran out of its four minutes |
 | Five browsers at once | They timed out while other builds and clusters took half the machine. Chromium as root raises its own priority above that of the nodes beside it. Now there are three on 8 cores |
 
 ## What went wrong
