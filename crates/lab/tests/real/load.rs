@@ -61,13 +61,11 @@ fn a_running_cluster_takes_a_load_in_slices() {
     let folder = folder.path();
     let _cluster = start(folder, 2);
 
-    let options =
-        "--name load --window 1 --rounds 2 --auctions 9 --bids 10 --carriers 5 --shippers 7";
+    let options = "--name load --window 1 --rounds 2 --auctions 9 --bids 10 --carriers 5 --shippers 7 --any-network";
     assert_eq!(play(folder, options, |load| load).auctions, 18);
     assert!(failure_of(lab_in(folder, "merge 0.json")).contains("slice 1 is missing"));
 
-    let options =
-        "--name posted --window 2 --auctions 30 --bids 10 --carriers 5 --shippers 7 --posted";
+    let options = "--name posted --window 2 --auctions 30 --bids 10 --carriers 5 --shippers 7 --posted --any-network";
     assert_eq!(play(folder, options, |load| load).auctions, 30);
 
     // With so few open files, each slice needs other processes to play its parties.
